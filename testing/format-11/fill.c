@@ -1,6 +1,6 @@
 // Fills a pool of format 11. `make` builds this against commit e47feb22, and calls it once for each group.
 //
-// Each parcel gets a line: its fate, its group, its key, its length and its reference.
+// Each parcel gets a line: its fate, its group, its key, its length and its reference. `fill free REFERENCE` frees one.
 #include <keelring.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -33,6 +33,12 @@ int main(int argc, char **argv) {
     check(keelring_default_store_options(&options));
     options.copies = atoi(argv[2]);
     check(keelring_connect("pool.toml", NULL, &client));
+    if (strcmp(argv[1], "free") == 0) {
+        keelring_parcel_ref parcel;
+        for (int at = 0; at < 32; at++) sscanf(argv[2] + 2 * at, "%2hhx", &parcel.bytes[at]);
+        check(keelring_free_parcels(client, &parcel, 1));
+        _exit(0);
+    }
     check(keelring_join_group(client, argv[1], 7200000000, &group));
     for (int number = 0; number < 14; number++) {
         char key[80];

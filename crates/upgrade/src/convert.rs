@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use keelring_protocol::base::timing::DEFAULT_LEASE;
 use keelring_protocol::council::WardenList;
-use keelring_protocol::layout::{self, Copies, Frame, Geometry, GroupId, GroupState, Header, Label, ShareWord, Slot, SlotState, Stamp};
+use keelring_protocol::layout::{
+    self, Copies, Frame, Geometry, GroupId, GroupState, Header, Label, ShareWord, Slot, SlotState,
+    Stamp,
+};
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
 
@@ -13,21 +16,60 @@ use crate::old::region::Areas;
 use crate::old::{self, guests, log_3, table, types};
 
 /// An old geometry, with the lease and the annexes that its server is to get.
-pub(crate) fn chosen_geometry(old: types::Geometry, version: u32, lease: Option<Duration>) -> types::Geometry {
-    let usual = if old.lease == types::LEASE && !planted!("upgrade-keeps-the-short-lease") { DEFAULT_LEASE } else { old.lease };
+pub(crate) fn chosen_geometry(
+    old: types::Geometry,
+    version: u32,
+    lease: Option<Duration>,
+) -> types::Geometry {
+    let usual = if old.lease == types::LEASE && !planted!("upgrade-keeps-the-short-lease") {
+        DEFAULT_LEASE
+    } else {
+        old.lease
+    };
     // Format 7 has no annexes. A table whose size an operator has chosen keeps that size.
-    let may_grow = version == 7 && old.parcel_slots == old.pages / 256 + (old.pages / 16).clamp(16, 1 << 15);
-    let annexes = if may_grow { old.pages.div_ceil(960).min(old.parcel_slots / 4) } else { old.annexes };
+    let may_grow =
+        version == 7 && old.parcel_slots == old.pages / 256 + (old.pages / 16).clamp(16, 1 << 15);
+    let annexes =
+        if may_grow { old.pages.div_ceil(960).min(old.parcel_slots / 4) } else { old.annexes };
     types::Geometry { lease: lease.unwrap_or(usual), annexes, ..old }
 }
 
 /// A geometry with the same pages, parts and slot numbers, at the same addresses. The last seat becomes the wardens', and a
 /// server that had only one gets a second.
 pub(crate) fn geometry(old: types::Geometry) -> Geometry {
-    let (at, types::Geometry { pages, batch, lanes, segment_len, parcel_slots, annexes, lease, quarantine, .. }) = (Areas::new(old), old);
-    let frame = Some(Frame { slots: at.table.start, client_groups: at.groups as u32, parts: at.parts, pages: at.pages });
+    let (
+        at,
+        types::Geometry {
+            pages,
+            batch,
+            lanes,
+            segment_len,
+            parcel_slots,
+            annexes,
+            lease,
+            quarantine,
+            ..
+        },
+    ) = (Areas::new(old), old);
+    let frame = Some(Frame {
+        slots: at.table.start,
+        client_groups: at.groups as u32,
+        parts: at.parts,
+        pages: at.pages,
+    });
     let seats = old.seats.clamp(2, Geometry::SEATS_MAX);
-    let mut new = Geometry { pages, batch, lanes, seats, segment_len, parcel_slots, annexes, lease, quarantine, frame };
+    let mut new = Geometry {
+        pages,
+        batch,
+        lanes,
+        seats,
+        segment_len,
+        parcel_slots,
+        annexes,
+        lease,
+        quarantine,
+        frame,
+    };
     // Each seat needs a few segments of its own. In a tiny ledger space, those must be shorter.
     while new.check().is_err() && new.segment_len > 256 {
         new.segment_len /= 2;
@@ -41,19 +83,54 @@ pub(crate) fn geometry(old: types::Geometry) -> Geometry {
 
 /// The geometry that an upgrade gives a server which had these sizes. Only format 12 can say that it `has_grown_groups`.
 pub fn upgraded_geometry(sizes: Geometry, has_grown_groups: bool) -> Geometry {
-    let Geometry { pages, batch, lanes, seats, segment_len, parcel_slots, annexes, lease, quarantine, .. } = sizes;
+    let Geometry {
+        pages,
+        batch,
+        lanes,
+        seats,
+        segment_len,
+        parcel_slots,
+        annexes,
+        lease,
+        quarantine,
+        ..
+    } = sizes;
     let has_wardens_seat = false;
-    geometry(types::Geometry { pages, batch, lanes, seats, has_wardens_seat, has_grown_groups, segment_len, parcel_slots, annexes, lease, quarantine })
+    geometry(types::Geometry {
+        pages,
+        batch,
+        lanes,
+        seats,
+        has_wardens_seat,
+        has_grown_groups,
+        segment_len,
+        parcel_slots,
+        annexes,
+        lease,
+        quarantine,
+    })
 }
 
 pub(crate) fn header(old: &old::header::Header, chosen: types::Geometry) -> Header {
-    let old::header::Header { server, format_id, revision, pool_id, founding, earlier_formats, .. } = *old;
-    Header { pool: old.pool.clone(), pool_id, founding, server, format_id, revision, geometry: geometry(chosen), earlier_formats }
+    let old::header::Header {
+        server, format_id, revision, pool_id, founding, earlier_formats, ..
+    } = *old;
+    Header {
+        pool: old.pool.clone(),
+        pool_id,
+        founding,
+        server,
+        format_id,
+        revision,
+        geometry: geometry(chosen),
+        earlier_formats,
+    }
 }
 
 /// The word of a slot that is empty or full.
 pub(crate) fn slot(old: table::Slot) -> u64 {
-    let state = if old.state() == table::SlotState::Full { SlotState::Full } else { SlotState::Empty };
+    let state =
+        if old.state() == table::SlotState::Full { SlotState::Full } else { SlotState::Empty };
     Slot { state, stamp: Stamp::new(old.stamp()) }.word()
 }
 
@@ -79,11 +156,15 @@ pub(crate) fn label(types::Label { name, owner, keep, born }: types::Label) -> L
     Label { name, owner, keep, born }
 }
 
-pub(crate) fn spot(types::Spot { link: types::Link { server, slot, stamp }, format }: types::Spot) -> layout::Spot {
+pub(crate) fn spot(
+    types::Spot { link: types::Link { server, slot, stamp }, format }: types::Spot,
+) -> layout::Spot {
     layout::Spot { link: layout::Link { server, slot, stamp }, format }
 }
 
-fn old_spot(layout::Spot { link: layout::Link { server, slot, stamp }, format }: layout::Spot) -> types::Spot {
+fn old_spot(
+    layout::Spot { link: layout::Link { server, slot, stamp }, format }: layout::Spot,
+) -> types::Spot {
     types::Spot { link: types::Link { server, slot, stamp }, format }
 }
 
@@ -92,17 +173,34 @@ pub(crate) fn index_copy(old: types::IndexCopy) -> layout::IndexCopy {
 }
 
 pub(crate) fn old_index(index: layout::Index) -> guests::Index {
-    index.into_iter().map(|(name, at)| ((name.shelf, name.nonce, name.piece), old_spot(at))).collect()
+    index
+        .into_iter()
+        .map(|(name, at)| ((name.shelf, name.nonce, name.piece), old_spot(at)))
+        .collect()
 }
 
 /// Where today's map has the indexes, for a server of format 11 that is upgraded late.
 pub(crate) fn old_shelves(map: &Map) -> types::Shelves {
     let shelves = map.shelves().iter().map(|(&home, it)| {
-        let index = it.latest().iter().map(|it| types::IndexCopy { root: old_spot(it.root), nonce: it.nonce });
-        (home, types::Shelf { index: index.collect(), has_strays: it.has_strays, ..types::Shelf::default() })
+        let index = it
+            .latest()
+            .iter()
+            .map(|it| types::IndexCopy { root: old_spot(it.root), nonce: it.nonce });
+        (
+            home,
+            types::Shelf {
+                index: index.collect(),
+                has_strays: it.has_strays,
+                ..types::Shelf::default()
+            },
+        )
     });
     shelves.collect()
 }
 
-pub(crate) fn map(old: &log_3::Map) -> Map { todo!() }
-pub(crate) fn first_map(old: &Description, wardens: &WardenList) -> Map { todo!() }
+pub(crate) fn map(old: &log_3::Map) -> Map {
+    todo!()
+}
+pub(crate) fn first_map(old: &Description, wardens: &WardenList) -> Map {
+    todo!()
+}

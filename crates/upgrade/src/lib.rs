@@ -85,7 +85,11 @@ pub struct Upgraded {
 ///
 /// Fails if a server cannot be used that is not lost, if the wardens have no leader, if a log is missing, or if another
 /// upgrade is running. Running this again is safe.
-pub async fn upgrade(operator: &Operator<'_>, options: &Options, logs: impl AsyncFn() -> Vec<Log>) -> Result<Upgraded, ChangeError> {
+pub async fn upgrade(
+    operator: &Operator<'_>,
+    options: &Options,
+    logs: impl AsyncFn() -> Vec<Log>,
+) -> Result<Upgraded, ChangeError> {
     let mut done = Upgraded::default();
     let mut survey = Survey::take(operator, &options.lost, &[]).await?;
     if !survey.has_done() {
@@ -95,7 +99,9 @@ pub async fn upgrade(operator: &Operator<'_>, options: &Options, logs: impl Asyn
         let jobs = stored_jobs(&survey).await?;
         on_each(&jobs, usize::MAX, async |it| it.claim().await).await?;
         finish(operator, &survey, &jobs, options, &mut done).await?;
-        if jobs.iter().filter(|it| it.member.old().is_some()).count() == survey.members.iter().filter_map(Member::old).count() {
+        if jobs.iter().filter(|it| it.member.old().is_some()).count()
+            == survey.members.iter().filter_map(Member::old).count()
+        {
             return Ok(done);
         }
         survey = Survey::take(operator, &options.lost, &[]).await?;
@@ -106,10 +112,13 @@ pub async fn upgrade(operator: &Operator<'_>, options: &Options, logs: impl Asyn
         return Err(ChangeError::Refused("another upgrade is running; run this again".into()));
     }
     let mut plans = planning::plans(&mut survey, options).await?;
-    let jobs = survey.members.iter().filter_map(|it| Some(Job::new(it, plans.remove(&it.number())?)));
+    let jobs =
+        survey.members.iter().filter_map(|it| Some(Job::new(it, plans.remove(&it.number())?)));
     let jobs = Vec::from_iter(jobs);
     if let Some(job) = jobs.iter().find(|it| !it.has_room()) {
-        return Err(job.member.refusal("has no room to note the pool's groups. Nothing was changed; end some groups first"));
+        return Err(job.member.refusal(
+            "has no room to note the pool's groups. Nothing was changed; end some groups first",
+        ));
     }
     on_each(&jobs, usize::MAX, async |it| it.claim().await).await?;
     on_each(&jobs, AT_ONCE, async |it| it.prepare().await).await?;
@@ -126,24 +135,40 @@ async fn stored_jobs(survey: &Survey) -> Result<Vec<Job<'_>>, ChangeError> {
             Stage::Done(_) => None,
         })
     });
-    Ok(survey.members.iter().zip(jobs.await?).filter_map(|(member, plan)| Some(Job::new(member, plan?))).collect())
+    Ok(survey
+        .members
+        .iter()
+        .zip(jobs.await?)
+        .filter_map(|(member, plan)| Some(Job::new(member, plan?)))
+        .collect())
 }
 
 /// Steps 3 to 5.
-async fn finish(operator: &Operator<'_>, survey: &Survey, jobs: &[Job<'_>], options: &Options, done: &mut Upgraded) -> Result<(), ChangeError> {
+async fn finish(
+    operator: &Operator<'_>,
+    survey: &Survey,
+    jobs: &[Job<'_>],
+    options: &Options,
+    done: &mut Upgraded,
+) -> Result<(), ChangeError> {
     // No server is published before the wardens have the pool.
     let pool = jobs.first().and_then(|it| it.plan.pool.as_ref()).filter(|_| !survey.has_done());
-    let map = pool.map_or_else(|| survey.map.clone(), |it| convert::first_map(it, &options.wardens));
+    let map =
+        pool.map_or_else(|| survey.map.clone(), |it| convert::first_map(it, &options.wardens));
     on_each(jobs, AT_ONCE, async |it| it.rebuild(&map).await).await?;
     if let Some(pool) = pool {
         wardens::hand_over(operator, pool, &options.wardens).await?;
-        let lost = pool.groups.values().filter(|it| it.lost_on.is_some() && it.label.name != old::log_3::groups::INDEXES);
+        let lost = pool
+            .groups
+            .values()
+            .filter(|it| it.lost_on.is_some() && it.label.name != old::log_3::groups::INDEXES);
         done.partly_lost.extend(lost.map(|it| it.label.name.clone()));
         done.has_untold_loss = pool.forgotten_loss.is_some();
     }
     on_each(jobs, usize::MAX, async |it| it.publish().await).await?;
     done.servers.extend(jobs.iter().map(|it| it.member.number()));
-    done.absent = map.members().filter(|it| options.lost.contains(it) && !jobs.is_empty()).collect();
+    done.absent =
+        map.members().filter(|it| options.lost.contains(it) && !jobs.is_empty()).collect();
     Ok(())
 }
 

@@ -20,29 +20,45 @@ use crate::{AT_ONCE, Unindexed, convert, on_each};
 
 type Drafts = BTreeMap<usize, Draft>;
 
-pub(crate) async fn mark_moved_parts(survey: &Survey, shelves: &Shelves, drafts: &mut Drafts, unindexed: Unindexed) -> Result<(), ChangeError> {
-    let due = Vec::from_iter(survey.members.iter().filter(|it| it.old().is_some_and(|it| it.header.version == 11)));
+pub(crate) async fn mark_moved_parts(
+    survey: &Survey,
+    shelves: &Shelves,
+    drafts: &mut Drafts,
+    unindexed: Unindexed,
+) -> Result<(), ChangeError> {
+    let due = Vec::from_iter(
+        survey.members.iter().filter(|it| it.old().is_some_and(|it| it.header.version == 11)),
+    );
     if due.is_empty() || shelves.is_empty() {
         return Ok(());
     }
-    let read = on_each(&survey.members, AT_ONCE, async |it| it.indexes(shelves, drafts.get(&it.number())).await);
+    let read = on_each(&survey.members, AT_ONCE, async |it| {
+        it.indexes(shelves, drafts.get(&it.number())).await
+    });
     let read = BTreeMap::from_iter(read.await?.into_iter().flatten());
-    let unread = shelves.iter().filter(|(home, it)| !it.index.is_empty() && !read.contains_key(home));
+    let unread =
+        shelves.iter().filter(|(home, it)| !it.index.is_empty() && !read.contains_key(home));
     let unread = unread.map(|(&home, it)| (home, it.has_strays)).collect();
     let indexes = Indexes { places: read.into_values().flatten().collect(), unread };
     let found = on_each(due.iter().copied(), AT_ONCE, async |it| {
         Ok(indexes.unmarked(&it.region().await?, &drafts[&it.number()].table).await?)
     });
     let found = found.await?;
-    if found.iter().any(|it| !it.doubtful.is_empty()) && unindexed == Unindexed::Refuse && !planted!("upgrade-guesses") {
+    if found.iter().any(|it| !it.doubtful.is_empty())
+        && unindexed == Unindexed::Refuse
+        && !planted!("upgrade-guesses")
+    {
         return Err(refusal(shelves, Vec::from_iter(indexes.unread.into_keys())));
     }
 
     let copies = Vec::from_iter(found.iter().flat_map(|it| &it.replaced).map(|it| it.1));
-    let gone = on_each(&survey.members, AT_ONCE, async |it| it.gone(&copies, drafts.get(&it.number()), &survey.map).await);
+    let gone = on_each(&survey.members, AT_ONCE, async |it| {
+        it.gone(&copies, drafts.get(&it.number()), &survey.map).await
+    });
     let gone = BTreeMap::from_iter(gone.await?.into_iter().flatten());
     for (member, found) in due.into_iter().zip(found) {
-        let Draft { plan, table } = drafts.get_mut(&member.number()).expect("each old server has a draft");
+        let Draft { plan, table } =
+            drafts.get_mut(&member.number()).expect("each old server has a draft");
         let kept = found.doubtful.iter().filter(|_| !planted!("upgrade-needs-the-index"));
         plan.marks.extend(kept.chain(&found.indexed).filter_map(|it| it.named()));
         let freed = found.replaced.iter().filter(|it| is_freed(it, &gone));
@@ -58,11 +74,16 @@ pub(crate) async fn mark_moved_parts(survey: &Survey, shelves: &Shelves, drafts:
 
 impl Member {
     fn has(&self, spot: Spot) -> bool {
-        (spot.server(), spot.format) == (self.number(), crate::old::bytes::short_format(self.header.format_id))
+        (spot.server(), spot.format)
+            == (self.number(), crate::old::bytes::short_format(self.header.format_id))
     }
 
     /// The indexes of which this server has a whole copy. Only an old server has a `draft`.
-    async fn indexes(&self, shelves: &Shelves, draft: Option<&Draft>) -> Result<Vec<(usize, Index)>, Fault> {
+    async fn indexes(
+        &self,
+        shelves: &Shelves,
+        draft: Option<&Draft>,
+    ) -> Result<Vec<(usize, Index)>, Fault> {
         let mut found = Vec::new();
         for (&home, shelf) in shelves {
             for &copy in shelf.latest().iter().filter(|it| self.has(it.root)) {
@@ -72,7 +93,12 @@ impl Member {
         Ok(found)
     }
 
-    async fn index(&self, home: usize, copy: IndexCopy, draft: Option<&Draft>) -> Result<Option<Index>, Fault> {
+    async fn index(
+        &self,
+        home: usize,
+        copy: IndexCopy,
+        draft: Option<&Draft>,
+    ) -> Result<Option<Index>, Fault> {
         if let Some(draft) = draft {
             return Ok(self.region().await?.index(&draft.table, home, copy).await?);
         }
@@ -81,27 +107,49 @@ impl Member {
     }
 
     /// Those of the `copies` that are gone from this server, each with whether its share is damaged.
-    async fn gone(&self, copies: &[Spot], draft: Option<&Draft>, map: &Map) -> Result<Vec<(Spot, bool)>, Fault> {
-        let (own, mut gone) = (Vec::from_iter(copies.iter().copied().filter(|&it| self.has(it))), Vec::new());
+    async fn gone(
+        &self,
+        copies: &[Spot],
+        draft: Option<&Draft>,
+        map: &Map,
+    ) -> Result<Vec<(Spot, bool)>, Fault> {
+        let (own, mut gone) =
+            (Vec::from_iter(copies.iter().copied().filter(|&it| self.has(it))), Vec::new());
         if own.is_empty() {
             return Ok(gone);
         } else if let Some(Draft { plan, table }) = draft {
             let region = self.region().await?;
-            let damaged = BTreeSet::from_iter(plan.shares.iter().filter(|it| it.word.is_damaged).map(|it| it.place));
-            let is_damaged = |spot: Spot| damaged.contains(&((spot.link.stamp & PLACE_MASK) as u16));
-            return Ok(own.into_iter().filter(|&it| region.find(table, it).is_none()).map(|it| (it, is_damaged(it))).collect());
+            let damaged = BTreeSet::from_iter(
+                plan.shares.iter().filter(|it| it.word.is_damaged).map(|it| it.place),
+            );
+            let is_damaged =
+                |spot: Spot| damaged.contains(&((spot.link.stamp & PLACE_MASK) as u16));
+            return Ok(own
+                .into_iter()
+                .filter(|&it| region.find(table, it).is_none())
+                .map(|it| (it, is_damaged(it)))
+                .collect());
         }
         let conn = self.server.open().await?;
         let slots = Vec::from_iter(own.iter().map(|&it| slot_of(convert::spot(it))));
-        for ((spot, then), now) in own.into_iter().zip(&slots).zip(conn.reread_slots(steps::ORPHANS, &slots).await?) {
-            if now.word.stamp != then.word.stamp && !now.word.is_garbled() || now.word.state == SlotState::Empty {
-                gone.push((spot, read_place(&conn, then.word.stamp.group()).await?.word.is_damaged));
+        for ((spot, then), now) in
+            own.into_iter().zip(&slots).zip(conn.reread_slots(steps::ORPHANS, &slots).await?)
+        {
+            if now.word.stamp != then.word.stamp && !now.word.is_garbled()
+                || now.word.state == SlotState::Empty
+            {
+                gone.push((
+                    spot,
+                    read_place(&conn, then.word.stamp.group()).await?.word.is_damaged,
+                ));
             }
         }
         // The wardens may be at work here. They publish a new index before they free a copy that they have moved.
         conn.read_counters().await?;
         let now = map::load(&conn).await?.map;
-        match now.revision() > map.revision() && convert::old_shelves(&now) != convert::old_shelves(map) {
+        match now.revision() > map.revision()
+            && convert::old_shelves(&now) != convert::old_shelves(map)
+        {
             true => Err(Unusable::Contested.into()),
             false => Ok(gone),
         }

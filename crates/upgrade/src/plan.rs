@@ -45,7 +45,10 @@ impl Plan {
     }
 
     pub fn table(&self) -> Vec<Slot> {
-        self.table.iter().flat_map(|&(word, count)| std::iter::repeat_n(word, count as usize)).collect()
+        self.table
+            .iter()
+            .flat_map(|&(word, count)| std::iter::repeat_n(word, count as usize))
+            .collect()
     }
 
     /// A length, a checksum and the fields.

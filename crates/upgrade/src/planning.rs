@@ -39,7 +39,8 @@ impl Stock {
         for share in &mut shares {
             share.word.is_damaged |= kept.damaged.contains(&share.place);
         }
-        let geometry = convert::chosen_geometry(region.header.geometry, region.header.version, options.lease);
+        let geometry =
+            convert::chosen_geometry(region.header.geometry, region.header.version, options.lease);
         let (header, marks) = (region.header, BTreeMap::new());
         let plan = Plan { header, geometry, table: Vec::new(), extent, shares, marks, pool: None };
         Ok(Stock { draft: Draft { plan, table: kept.table }, entries, mark, doubled: kept.doubled })
@@ -48,24 +49,37 @@ impl Stock {
 
 /// Gives the plan of each server that is still old. If other servers are upgraded already, the wardens have the pool, and
 /// these keep their shares as they are.
-pub(crate) async fn plans(survey: &mut Survey, options: &Options) -> Result<BTreeMap<usize, Plan>, ChangeError> {
+pub(crate) async fn plans(
+    survey: &mut Survey,
+    options: &Options,
+) -> Result<BTreeMap<usize, Plan>, ChangeError> {
     let is_late = survey.has_done();
-    let has_later_format = is_late || survey.members.iter().filter_map(Member::old).any(|it| it.header.version > 7);
-    let is_left_out = |it: &&Member| has_later_format && it.old().is_some_and(|it| it.header.version == 7);
+    let has_later_format =
+        is_late || survey.members.iter().filter_map(Member::old).any(|it| it.header.version > 7);
+    let is_left_out =
+        |it: &&Member| has_later_format && it.old().is_some_and(|it| it.header.version == 7);
     if let Some(member) = survey.members.iter().find(is_left_out) {
         return Err(member.refusal(
             "serves a region of format 7 that an upgrade has left out; correct the node's --region, or give the server up with --lost",
         ));
     }
     let old = survey.members.iter().filter(|it| it.old().is_some());
-    let stocks = on_each(old.clone(), AT_ONCE, async |it| Stock::take(it.region().await?, options).await).await?;
-    if let Some((member, page)) = old.clone().zip(&stocks).find_map(|(it, stock)| Some((it, stock.doubled?))) {
-        return Err(member.refusal(&format!("has page {page} in two parcels; end their groups first")));
+    let stocks =
+        on_each(old.clone(), AT_ONCE, async |it| Stock::take(it.region().await?, options).await)
+            .await?;
+    if let Some((member, page)) =
+        old.clone().zip(&stocks).find_map(|(it, stock)| Some((it, stock.doubled?)))
+    {
+        return Err(
+            member.refusal(&format!("has page {page} in two parcels; end their groups first"))
+        );
     }
     let mut stocks = BTreeMap::from_iter(old.map(Member::number).zip(stocks));
     let pool = if is_late { None } else { Some(describe(survey, &mut stocks, options)?) };
     let mut drafts = BTreeMap::from_iter(stocks.into_iter().map(|(server, it)| (server, it.draft)));
-    let shelves = pool.as_ref().map_or_else(|| convert::old_shelves(&survey.map), |it| it.map.shelves.clone());
+    let shelves = pool
+        .as_ref()
+        .map_or_else(|| convert::old_shelves(&survey.map), |it| it.map.shelves.clone());
     mark_moved_parts(survey, &shelves, &mut drafts, options.unindexed).await?;
 
     let finish = |(server, Draft { mut plan, mut table }): (usize, Draft)| {
@@ -82,7 +96,11 @@ pub(crate) async fn plans(survey: &mut Survey, options: &Options) -> Result<BTre
     Ok(drafts.into_iter().map(finish).collect())
 }
 
-fn describe(survey: &mut Survey, stocks: &mut BTreeMap<usize, Stock>, options: &Options) -> Result<Description, ChangeError> {
+fn describe(
+    survey: &mut Survey,
+    stocks: &mut BTreeMap<usize, Stock>,
+    options: &Options,
+) -> Result<Description, ChangeError> {
     let entries = stocks.values_mut().flat_map(|it| std::mem::take(&mut it.entries));
     for (server, share) in format_7::shares(entries.collect(), &survey.past.settings) {
         if share.label.as_ref().is_some_and(|it| it.name == INDEXES) {
@@ -94,7 +112,14 @@ fn describe(survey: &mut Survey, stocks: &mut BTreeMap<usize, Stock>, options: &
         stocks.entry(server).and_modify(|it| it.draft.plan.shares.push(share));
     }
     let servers = stocks.iter().map(|(&server, Stock { draft: Draft { plan, .. }, mark, .. })| {
-        (server, Testimony { format_id: plan.header.format_id, mark: *mark, shares: plan.shares.clone() })
+        (
+            server,
+            Testimony {
+                format_id: plan.header.format_id,
+                mark: *mark,
+                shares: plan.shares.clone(),
+            },
+        )
     });
     let log = std::mem::take(&mut survey.past.log);
     let missing = Vec::from_iter(log.missing.clone());

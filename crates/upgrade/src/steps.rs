@@ -8,7 +8,9 @@ use std::time::Duration;
 use keelring_protocol::admin::claim::FormatClaim;
 use keelring_protocol::admin::format::{furnish, lay_out};
 use keelring_protocol::connection::CHUNK;
-use keelring_protocol::layout::{CaughtUpWord, FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout, SETTINGS_WORD};
+use keelring_protocol::layout::{
+    CaughtUpWord, FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout, SETTINGS_WORD,
+};
 use keelring_protocol::map::Map;
 use keelring_protocol::{Connection, Fault, Unusable, planted};
 use keelring_verbs::WorkList;
@@ -47,12 +49,18 @@ pub(crate) struct Job<'a> {
 
 impl<'a> Job<'a> {
     pub fn new(member: &'a Member, plan: Plan) -> Job<'a> {
-        Job { member, header: convert::header(&plan.header, plan.geometry), plan, word: member.word.into() }
+        Job {
+            member,
+            header: convert::header(&plan.header, plan.geometry),
+            plan,
+            word: member.word.into(),
+        }
     }
 
     /// Where the plan lies. The new ledgers begin no later than the old, and a format leaves their bytes alone.
     fn room(&self) -> Range<u64> {
-        let (old, new) = (Areas::new(self.plan.header.geometry).ledgers, Layout::new(self.header.geometry, 0));
+        let (old, new) =
+            (Areas::new(self.plan.header.geometry).ledgers, Layout::new(self.header.geometry, 0));
         old.start..old.end.min(new.segment(new.segments))
     }
 
@@ -98,11 +106,15 @@ impl<'a> Job<'a> {
         let settlements = region.settlements(&region.table().await?).await?;
         let mut claim = FormatClaim::resume(&conn, self.word.get()).await?;
         // The plan overwrites the ledgers, which alone say which seals and frees were committed.
-        for (index, word) in settlements.into_iter().filter(|_| !planted!("upgrade-overwrites-the-ledgers-first")) {
+        for (index, word) in
+            settlements.into_iter().filter(|_| !planted!("upgrade-overwrites-the-ledgers-first"))
+        {
             claim.write_words(region.slot(index), &[word.0]).await?;
         }
         claim.flush().await?;
-        for (address, bytes) in (self.room().start..).step_by(CHUNK).zip(self.plan.encode().chunks(CHUNK)) {
+        for (address, bytes) in
+            (self.room().start..).step_by(CHUNK).zip(self.plan.encode().chunks(CHUNK))
+        {
             claim.write(address, bytes).await?;
         }
         claim.suspend().await.map(|word| self.word.set(word))
@@ -112,24 +124,38 @@ impl<'a> Job<'a> {
     /// so after a crash it is simply done again.
     pub async fn rebuild(&self, map: &Map) -> Result<(), Fault> {
         let (conn, plan) = (self.member.connect(&self.header).await?, &self.plan);
-        let kept = Kept::read(&Region::new(conn.session.clone(), plan.header.clone()), plan.table(), drop).await?;
-        let (layout, mut claim) = (&conn.layout, FormatClaim::resume(&conn, self.word.get()).await?);
+        let kept =
+            Kept::read(&Region::new(conn.session.clone(), plan.header.clone()), plan.table(), drop)
+                .await?;
+        let (layout, mut claim) =
+            (&conn.layout, FormatClaim::resume(&conn, self.word.get()).await?);
         claim.write_words(DECISION, &[Plan::decision(self.room().start)]).await?;
         claim.flush().await?;
 
         // A format can leave some words as they are, because its id is new. Ours is not.
         let stop = Layout::CONFIRMED_STOP;
         for stale in [SETTINGS_WORD..stop, stop + 8..DECISION, DECISION + 8..layout.slot(0)] {
-            claim.write_words(stale.start, &vec![0; (stale.end - stale.start) as usize / 8]).await?;
+            claim
+                .write_words(stale.start, &vec![0; (stale.end - stale.start) as usize / 8])
+                .await?;
         }
-        claim.write_words(layout.write_serials(0), &vec![0; (layout.spare_word(0) - layout.write_serials(0)) as usize / 8]).await?;
+        claim
+            .write_words(
+                layout.write_serials(0),
+                &vec![0; (layout.spare_word(0) - layout.write_serials(0)) as usize / 8],
+            )
+            .await?;
         let words = Vec::from_iter(kept.table.iter().map(|&it| convert::slot(it)));
         let (direct, annexed) = words.split_at(layout.table().len());
         let free = (0..layout.geometry.pages).filter(|&page| !kept.is_sealed(page));
         lay_out(&mut claim, &conn, free, direct, false).await?;
         // That has emptied the annexes.
-        let annexes = (layout.all_slots()..).step_by(ANNEX_LEN as usize).zip(annexed.chunks(ANNEX_LEN as usize));
-        for (first, words) in annexes.filter(|it| it.1.iter().any(|&word| word != 0) && !planted!("upgrade-empties-the-annexes")) {
+        let annexes = (layout.all_slots()..)
+            .step_by(ANNEX_LEN as usize)
+            .zip(annexed.chunks(ANNEX_LEN as usize));
+        for (first, words) in annexes.filter(|it| {
+            it.1.iter().any(|&word| word != 0) && !planted!("upgrade-empties-the-annexes")
+        }) {
             claim.write_words(layout.slot(first), words).await?;
         }
         claim.write_words(Layout::EXTENT, &[plan.extent]).await?;
@@ -142,13 +168,19 @@ impl<'a> Job<'a> {
             let pages = kept.pages.get(&share.place).copied().unwrap_or(0);
             claim.write_words(layout.group_word(share.place), &[word.word(), pages]).await?;
             if let Some(label) = share.label.clone().map(convert::label) {
-                claim.write(layout.group_label(share.place), &layout.encode_label(word.group, &label)).await?;
+                claim
+                    .write(
+                        layout.group_label(share.place),
+                        &layout.encode_label(word.group, &label),
+                    )
+                    .await?;
             }
         }
         let used = plan.shares.iter().map(|it| u64::from(it.place) + 1).max().unwrap_or(0);
         claim.write_words(layout.groups_used(), &[used]).await?;
         // The node must catch up, but a format that was never stamped would pass for an unused one.
-        let earlier_run = CaughtUpWord::new(!conn.session.server_hello().incarnation, Duration::ZERO);
+        let earlier_run =
+            CaughtUpWord::new(!conn.session.server_hello().incarnation, Duration::ZERO);
         claim.write_words(layout.caught_up(), &[earlier_run.0]).await?;
         furnish(&mut claim, &conn, map).await?;
         claim.write(0, &self.header.encode()).await?;
@@ -157,7 +189,10 @@ impl<'a> Job<'a> {
 
     /// Upgrade 5 lets clients and wardens use the server, under its old format id.
     pub async fn publish(&self) -> Result<(), Fault> {
-        FormatClaim::resume(&self.member.connect(&self.header).await?, self.word.get()).await?.publish().await
+        FormatClaim::resume(&self.member.connect(&self.header).await?, self.word.get())
+            .await?
+            .publish()
+            .await
     }
 
     /// The plan that an earlier run has stored, if the server is still old and claimed.

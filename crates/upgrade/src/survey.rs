@@ -60,18 +60,27 @@ impl Member {
                 (convert::header(&plan.header, plan.geometry), Stage::Decided(plan.into()))
             }
             _ if old::header::is_half_upgraded(word.0) => {
-                return Err(Fault::Unreachable("the previous release has not finished its own upgrade".into()));
+                return Err(Fault::Unreachable(
+                    "the previous release has not finished its own upgrade".into(),
+                ));
             }
-            (None, Ok(header)) => (header, Stage::Done(map::load(&server.open().await?).await?.map.into())),
+            (None, Ok(header)) => {
+                (header, Stage::Done(map::load(&server.open().await?).await?.map.into()))
+            }
             (None, Err(Unusable::Blank)) => return Err(Unusable::Blank.into()),
             (None, Err(why)) => {
-                let header = old::header::Header::decode(&read(&*session, 0, old::header::Header::LEN).await?);
+                let header = old::header::Header::decode(
+                    &read(&*session, 0, old::header::Header::LEN).await?,
+                );
                 let old = Old::read(Region::new(session.clone(), header.ok_or(why)?)).await?;
                 (convert::header(&old.header, old.header.geometry), Stage::Old(old.into()))
             }
         };
         header.geometry.check().map_err(|_| Unusable::CorruptHeader)?;
-        server.recognise(&header, if word.is_upgrade() { FormatWord(header.format_id) } else { word })?;
+        server.recognise(
+            &header,
+            if word.is_upgrade() { FormatWord(header.format_id) } else { word },
+        )?;
         Ok(Member { server, address, hello: survey.hello(), header, word, stage })
     }
 
@@ -111,11 +120,19 @@ pub(crate) struct Past {
 impl Past {
     fn of(found: &[&Member], lost: &[usize], logs: &[Log]) -> Result<Past, ChangeError> {
         let old = Vec::from_iter(found.iter().filter_map(|it| Some((*it, it.old()?))));
-        let record = |(member, old): &(&Member, &Old)| log_3::FormatRecord::at(&old.header, member.hello.place);
-        let mut past = Past { settings: Settings::merged(old.iter().map(|it| (&it.1.header, &it.1.settings))), ..Past::default() };
+        let record = |(member, old): &(&Member, &Old)| {
+            log_3::FormatRecord::at(&old.header, member.hello.place)
+        };
+        let mut past = Past {
+            settings: Settings::merged(old.iter().map(|it| (&it.1.header, &it.1.settings))),
+            ..Past::default()
+        };
         old.iter().for_each(|it| _ = past.map.advance(&it.1.map));
-        if let Some((first, Old { header, .. })) = old.first().filter(|it| it.1.header.version == 7 && !past.map.is_founded()) {
-            if let Some((other, _)) = old.iter().find(|it| it.1.header.founding != header.founding) {
+        if let Some((first, Old { header, .. })) =
+            old.first().filter(|it| it.1.header.version == 7 && !past.map.is_founded())
+        {
+            if let Some((other, _)) = old.iter().find(|it| it.1.header.founding != header.founding)
+            {
                 return Err(other.refusal(&format!(
                     "was not formatted together with server {}; correct the node's --region, or give the \
                      stray one up with --lost",
@@ -130,7 +147,10 @@ impl Past {
             past.map = past.settings.to_map(header, lost).map_err(ChangeError::Refused)?;
         }
         old.iter().for_each(|it| past.map.record_fixed_format(it.0.number(), record(it)));
-        let rolls = Rolls { rolls: old.iter().map(|it| &it.1.roll).collect(), servers: past.map.members().count() };
+        let rolls = Rolls {
+            rolls: old.iter().map(|it| &it.1.roll).collect(),
+            servers: past.map.members().count(),
+        };
         past.log = Choice::among(logs, &rolls, &past.map);
         Ok(past)
     }
@@ -153,9 +173,15 @@ pub(crate) struct Survey {
 
 impl Survey {
     /// Asks the servers of the pool file, and those that they name. All members must answer, unless they are `lost`.
-    pub async fn take(operator: &Operator<'_>, lost: &[usize], logs: &[Log]) -> Result<Survey, ChangeError> {
+    pub async fn take(
+        operator: &Operator<'_>,
+        lost: &[usize],
+        logs: &[Log],
+    ) -> Result<Survey, ChangeError> {
         let (mut answers, mut past, mut map) = (BTreeMap::new(), Past::default(), Map::default());
-        let wanted = |map: &Map| Vec::from_iter(members(&operator.addresses(map)).filter(|it| !lost.contains(&it.0)));
+        let wanted = |map: &Map| {
+            Vec::from_iter(members(&operator.addresses(map)).filter(|it| !lost.contains(&it.0)))
+        };
         loop {
             let unasked = wanted(&map).into_iter().filter(|it| !answers.contains_key(it));
             let fresh = join_all(unasked.map(async |(server, address)| {
@@ -174,10 +200,14 @@ impl Survey {
         if let Some(server) = lost.iter().find(|&&it| has_servers && !map.has_heard_of(it)) {
             return Err(ChangeError::Refused(format!("the pool has no server {server}")));
         }
-        let member = |key: (usize, String)| answers.remove(&key).expect("all were asked").map_err(|fault| without(key, &fault));
+        let member = |key: (usize, String)| {
+            answers.remove(&key).expect("all were asked").map_err(|fault| without(key, &fault))
+        };
         let members = wanted(&map).into_iter().map(member).collect::<Result<Vec<_>, _>>()?;
         if members.is_empty() || !has_servers {
-            return Err(ChangeError::Refused("no server is left that has the pool's settings".into()));
+            return Err(ChangeError::Refused(
+                "no server is left that has the pool's settings".into(),
+            ));
         }
         let old_map = past.newest_map();
         let is_replaced = |it: &&Member| {
@@ -196,7 +226,9 @@ impl Survey {
 
     /// A plan that an earlier run has begun to carry out.
     pub fn decided(&self) -> Option<&Plan> {
-        self.members.iter().find_map(|it| if let Stage::Decided(plan) = &it.stage { Some(&**plan) } else { None })
+        self.members
+            .iter()
+            .find_map(|it| if let Stage::Decided(plan) = &it.stage { Some(&**plan) } else { None })
     }
 }
 

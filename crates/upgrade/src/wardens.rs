@@ -29,7 +29,10 @@ pub async fn fetch_log(reach: &dyn Reach, address: &str) -> Result<Vec<u8>, Stri
     }
 }
 
-pub(crate) async fn expect_a_leader(operator: &Operator<'_>, list: &WardenList) -> Result<(), ChangeError> {
+pub(crate) async fn expect_a_leader(
+    operator: &Operator<'_>,
+    list: &WardenList,
+) -> Result<(), ChangeError> {
     if list.addresses.is_empty() {
         return Err(ChangeError::Refused(
             "the pool file lists no warden; add `--warden HOST:PORT` for each of one, three or five machines".into(),
@@ -50,6 +53,10 @@ pub(crate) async fn expect_a_leader(operator: &Operator<'_>, list: &WardenList) 
 }
 
 /// Upgrade 4. A crash leaves wardens that have all of the pool or nothing, and the next run does this again.
-pub(crate) async fn hand_over(operator: &Operator<'_>, pool: &Description, list: &WardenList) -> Result<(), ChangeError> {
+pub(crate) async fn hand_over(
+    operator: &Operator<'_>,
+    pool: &Description,
+    list: &WardenList,
+) -> Result<(), ChangeError> {
     todo!()
 }

@@ -59,10 +59,12 @@ impl Choice {
     /// Of two histories, that on the rolls wins. A log of another pool than the `map`'s counts for nothing.
     pub fn among(logs: &[Log], rolls: &Rolls, map: &Map) -> Choice {
         let applied = logs.iter().filter_map(|it| it.applied.as_ref());
-        let ours = applied.filter(|(tip, it)| rolls.are_of(tip.era.history) || !it.map.is_foreign_to(map));
+        let ours =
+            applied.filter(|(tip, it)| rolls.are_of(tip.era.history) || !it.map.is_foreign_to(map));
         let newest = ours.max_by_key(|(tip, _)| (rolls.are_of(tip.era.history), tip.era, tip.last));
         let logged = newest.into_iter().flat_map(|(tip, _)| tip.voters());
-        let voters = BTreeSet::from_iter(logged.chain(rolls.voters()).filter(|it| !rolls.is_struck(it)));
+        let voters =
+            BTreeSet::from_iter(logged.chain(rolls.voters()).filter(|it| !rolls.is_struck(it)));
         let logs_of = |card: &Card| Vec::from_iter(logs.iter().filter(|it| it.id == card.id));
         let mut state = newest.map(|it| it.1.clone()).unwrap_or_default();
         let sure = voters.iter().filter(|card| logs_of(card).iter().any(|it| !it.is_doubted));
@@ -90,7 +92,10 @@ impl Description {
         let resume = Command::Resume {
             found: map.clone(),
             era: state.era.map_or(1, |era| era.saturating_add(1)),
-            mark: highest.filter(|_| !planted!("upgrade-ignores-the-marks")).max(unseen).unwrap_or(0),
+            mark: highest
+                .filter(|_| !planted!("upgrade-ignores-the-marks"))
+                .max(unseen)
+                .unwrap_or(0),
             is_provisional: false,
             proof: if is_proven { Proof::Shares } else { Proof::Nothing },
         };
@@ -100,12 +105,19 @@ impl Description {
         let is_inherited = state.groups.is_inheriting();
         let mut is_behind = state.groups.is_behind(0);
         for (&server, &Testimony { format_id, ref shares, .. }) in servers {
-            let found = Vec::from_iter(shares.iter().filter(|it| state.groups.is_news(server, it)).cloned());
+            let found = Vec::from_iter(
+                shares.iter().filter(|it| state.groups.is_news(server, it)).cloned(),
+            );
             is_behind |= !found.is_empty() && !is_inherited;
             let live = || shares.iter().map(|it| it.word).filter(|it| it.state == GroupState::Live);
             let proven = live().map(|it| it.group).collect();
-            let damaged = live().filter(|it| it.is_damaged).map(|it| Change::Damaged { group: it.group, server });
-            for change in [Change::Survey(Survey { server, format_id, found, proven })].into_iter().chain(damaged) {
+            let damaged = live()
+                .filter(|it| it.is_damaged)
+                .map(|it| Change::Damaged { group: it.group, server });
+            for change in [Change::Survey(Survey { server, format_id, found, proven })]
+                .into_iter()
+                .chain(damaged)
+            {
                 _ = state.apply(Order { nonce: 0, command: Command::Groups(change) });
             }
         }
@@ -117,11 +129,14 @@ impl Description {
             groups.doubt_names(server);
         }
         let living = groups.living().map(|(id, it)| {
-            let (label, shares, exposure) = (it.label.clone(), it.shares.clone(), it.exposure.clone());
+            let (label, shares, exposure) =
+                (it.label.clone(), it.shares.clone(), it.exposure.clone());
             let has_name = groups.named(&label.name) == Some(id);
             (id, Group { label, has_name, shares, lost_on: it.lost_on, exposure })
         });
-        let ended = given_up.iter().flat_map(|&at| groups.ended_on(at).map(move |(id, place)| (at, place, id)));
+        let ended = given_up
+            .iter()
+            .flat_map(|&at| groups.ended_on(at).map(move |(id, place)| (at, place, id)));
         let (living, ended, serial) = (living.collect(), ended.collect(), groups.serial());
         let forgotten_loss = groups.forgotten_loss;
         (Description { map, geometries, groups: living, ended, forgotten_loss, serial }, is_behind)
@@ -129,7 +144,8 @@ impl Description {
 
     /// The shares that a server keeps, of which it `had` these.
     pub fn shares_on(&self, server: usize, had: &[Found]) -> Vec<Found> {
-        let damaged = had.iter().filter(|it| it.word.is_damaged).map(|it| (it.place, it.word.group));
+        let damaged =
+            had.iter().filter(|it| it.word.is_damaged).map(|it| (it.place, it.word.group));
         let damaged = BTreeSet::from_iter(damaged);
         let shares = self.groups.iter().filter_map(|(&id, group)| {
             let place = *group.shares.get(&server)?;
@@ -140,3 +156,6 @@ impl Description {
         shares.collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

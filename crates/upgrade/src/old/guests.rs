@@ -32,10 +32,16 @@ impl Region {
     }
 
     /// Reads one copy of the index of the parts that were first sealed on `home`. A damaged one is `None`.
-    pub async fn index(&self, table: &[Slot], home: usize, copy: IndexCopy) -> Result<Option<Index>, InDoubt> {
+    pub async fn index(
+        &self,
+        table: &[Slot],
+        home: usize,
+        copy: IndexCopy,
+    ) -> Result<Option<Index>, InDoubt> {
         let (mut level, mut bytes, mut len) = (vec![copy.root], Vec::new(), None);
         while !level.is_empty() {
-            let slots = level.drain(..).filter_map(|it| Some((self.find(table, it)?, it.link.stamp)));
+            let slots =
+                level.drain(..).filter_map(|it| Some((self.find(table, it)?, it.link.stamp)));
             let parts = self.parts(&Vec::from_iter(slots)).await?.into_iter().flatten();
             for Located { part, spot, .. } in parts.filter(|it| it.part.nonce == copy.nonce) {
                 len.get_or_insert(part.len as usize);
@@ -48,8 +54,9 @@ impl Region {
         let buckets = (0..).zip(bytes.chunks(BUCKET_LEN)).map(|(number, bytes)| {
             let mut reader = ByteReader(bytes);
             reader.u32().filter(|&sum| sum == checksum([copy.nonce, number], reader.0))?;
-            let entries = (0..reader.u32()?)
-                .map(|_| Some(((home as u16, reader.u64()?, reader.u32()?), read_spot(&mut reader)?)));
+            let entries = (0..reader.u32()?).map(|_| {
+                Some(((home as u16, reader.u64()?, reader.u32()?), read_spot(&mut reader)?))
+            });
             entries.collect::<Option<Vec<_>>>()
         });
         Ok(buckets.collect::<Option<Vec<_>>>().map(|all| all.into_iter().flatten().collect()))
@@ -78,9 +85,13 @@ impl Indexes {
     pub async fn unmarked(&self, region: &Region, table: &[Slot]) -> Result<Unmarked, InDoubt> {
         let mut found = Unmarked::default();
         let see = |it: Located| match (it.part.birth, self.places.get(&it.part.name(it.spot))) {
-            (Some(birth), _) if self.unread.contains_key(&birth.server()) => found.doubtful.push(it),
+            (Some(birth), _) if self.unread.contains_key(&birth.server()) => {
+                found.doubtful.push(it)
+            }
             (Some(_), Some(&place)) if place == it.spot => found.indexed.push(it),
-            (None, _) if self.unread.get(&it.spot.server()) == Some(&true) => found.doubtful.push(it),
+            (None, _) if self.unread.get(&it.spot.server()) == Some(&true) => {
+                found.doubtful.push(it)
+            }
             (None, Some(&place)) if it.part.is_root => found.replaced.push((it, place)),
             _ => {}
         };

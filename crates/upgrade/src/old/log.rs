@@ -44,8 +44,8 @@ enum Payload {
     Membership(Membership),
 }
 
-/// The last entry in a snapshot, the entry of its membership, that membership, and the state.
-type Snapshot = (Option<LogId>, Option<LogId>, Membership, Vec<u8>);
+/// The last entry in a snapshot, the entry of its membership, that membership, an unused id, and the state.
+type Snapshot = (Option<LogId>, Option<LogId>, Membership, String, Vec<u8>);
 
 /// One group of Raft, from its cold start until the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -104,7 +104,8 @@ impl Log {
             Some((tip, state)) => Some((tip, fold(Some(&state), &[])?)),
             None => None,
         };
-        let (mut last, _, mut membership, saved) = get::<Snapshot>(rows, SNAPSHOT)?.unwrap_or_default();
+        let (mut last, _, mut membership, _, saved) =
+            get::<Snapshot>(rows, SNAPSHOT)?.unwrap_or_default();
         let mut commands = Vec::new();
         while let Some((id, payload)) = get(rows, last.map_or(0, |id| id.index + 1))? {
             last = Some(id);
@@ -116,7 +117,9 @@ impl Log {
         }
         // A run that had not caught up has less than the runs before it.
         if let Some((era, last)) = get::<Era>(rows, ERA)?.zip(last)
-            && applied.as_ref().is_none_or(|(older, _)| era.history == older.era.history && (era, last) >= (older.era, older.last))
+            && applied.as_ref().is_none_or(|(older, _)| {
+                era.history == older.era.history && (era, last) >= (older.era, older.last)
+            })
         {
             let state = fold(Some(&saved[..]).filter(|it| !it.is_empty()), &commands)?;
             applied = Some((Tip { era, last, membership }, state));
@@ -137,7 +140,9 @@ fn rows(file: &[u8]) -> Result<Rows, redb::Error> {
     memory.write(0, file)?;
     let (mut database, mut rows) = (Database::builder().create_with_backend(memory)?, Rows::new());
     database.check_integrity()?;
-    for row in database.begin_write()?.open_table(TableDefinition::<u64, &[u8]>::new("rows"))?.iter()? {
+    for row in
+        database.begin_write()?.open_table(TableDefinition::<u64, &[u8]>::new("rows"))?.iter()?
+    {
         let (key, value) = row?;
         rows.insert(key.value(), value.value().into());
     }
@@ -168,7 +173,9 @@ mod tests {
 
     #[test]
     fn a_file_that_is_empty_cut_or_garbled_gives_an_error() {
-        let garbled = Vec::from_iter(FILLED.iter().enumerate().map(|(at, it)| if at % 512 == 500 { !it } else { *it }));
+        let garbled = Vec::from_iter(
+            FILLED.iter().enumerate().map(|(at, it)| if at % 512 == 500 { !it } else { *it }),
+        );
         for file in [&[][..], &FILLED[..5000], &garbled] {
             assert!(Log::read(file).is_err());
         }

@@ -62,7 +62,8 @@ impl Part {
         let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
         let mut pair = None;
         if flags & PAIR != 0 {
-            let (number, slot, slot_sum, _) = (reader.u32()?, reader.u32()?, reader.u32()?, reader.u64()?);
+            let (number, slot, slot_sum, _) =
+                (reader.u32()?, reader.u32()?, reader.u32()?, reader.u64()?);
             pair = Some((slot_sum == checksum([nonce, slot.into()], &[])).then_some(number)?);
         }
         let birth = if flags & GUEST != 0 { Some(read_spot(&mut reader)?) } else { None };
@@ -84,9 +85,21 @@ impl Part {
                 Some(_) => checksum([checksum(context, &used[4..32]).into()], &used[40..]),
             };
         let is_named = birth.is_some() && [NAMED, NAMED ^ ABANDONED].contains(&flipped);
-        let (flipped, is_root) = (if is_named { flipped ^ NAMED } else { flipped }, flags & ROOT != 0);
+        let (flipped, is_root) =
+            (if is_named { flipped ^ NAMED } else { flipped }, flags & ROOT != 0);
         let is_abandoned = flipped == ABANDONED && is_root && (!links.is_empty() || pair.is_some());
-        let part = Part { first_word, nonce, len, is_root, pair, birth, is_abandoned, is_named, links, pages };
+        let part = Part {
+            first_word,
+            nonce,
+            len,
+            is_root,
+            pair,
+            birth,
+            is_abandoned,
+            is_named,
+            links,
+            pages,
+        };
         (flipped == 0 || is_abandoned).then_some(part)
     }
 

@@ -36,19 +36,26 @@ impl Region {
         let (header, pages) = (&self.header, self.header.geometry.pages);
         let pointers = Vec::from_iter(slots.iter().filter_map(|it| self.pointer(it.0)));
         let pointers = self.read_each(&pointers, 8).await?;
-        let mut pointed = pointers.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word) as u32 % (1 << 29));
+        let mut pointed =
+            pointers.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word) as u32 % (1 << 29));
         let (addresses, in_pages): (Vec<_>, Vec<_>) = slots
             .iter()
             .map(|&(index, _)| {
-                let page = self.pointer(index).and_then(|_| pointed.next()).map(|it| it.min(pages - 1));
+                let page =
+                    self.pointer(index).and_then(|_| pointed.next()).map(|it| it.min(pages - 1));
                 (page.map_or_else(|| self.body(index), |page| self.at.page(page)), page)
             })
             .unzip();
         let bodies = self.read_each(&addresses, PART_LEN).await?;
         let decode = |(at, body)| {
             let (index, stamp): (usize, u32) = slots[at];
-            let link = Link { server: header.server as u16, slot: self.at.table.start + index as u32, stamp };
-            let part = Part::decode(body, [header.format_id, link.slot.into(), stamp.into()], pages)?;
+            let link = Link {
+                server: header.server as u16,
+                slot: self.at.table.start + index as u32,
+                stamp,
+            };
+            let part =
+                Part::decode(body, [header.format_id, link.slot.into(), stamp.into()], pages)?;
             let spot = Spot { link, format: short_format(header.format_id) };
             Some(Located { part, spot, index, address: addresses[at], page: in_pages[at] })
         };
@@ -75,8 +82,14 @@ impl Kept {
     ///
     /// A free of format 7 began with the leaf at the end of the root's first links, on the root's own server. Today's
     /// clients know no such sign. So that root goes too, and they free the other parts as orphans.
-    pub async fn read(region: &Region, mut table: Vec<Slot>, mut see: impl FnMut(Located)) -> Result<Kept, InDoubt> {
-        for word in table.iter_mut().filter(|it| matches!(it.state(), SlotState::Taking | SlotState::Empty)) {
+    pub async fn read(
+        region: &Region,
+        mut table: Vec<Slot>,
+        mut see: impl FnMut(Located),
+    ) -> Result<Kept, InDoubt> {
+        for word in
+            table.iter_mut().filter(|it| matches!(it.state(), SlotState::Taking | SlotState::Empty))
+        {
             *word = word.becoming(SlotState::Empty);
         }
         let used = (0..).zip(&table).filter(|it| it.1.state() != SlotState::Empty);
@@ -93,7 +106,9 @@ impl Kept {
                     continue;
                 };
                 let first = found.part.links.first().filter(|_| region.header.version == 7);
-                half_freed.extend(first.filter(|it| kept.was_freed(region, it)).map(|_| found.part.nonce));
+                half_freed.extend(
+                    first.filter(|it| kept.was_freed(region, it)).map(|_| found.part.nonce),
+                );
                 match found.part.is_root && first.is_some() {
                     true => roots.push(found),
                     false => see(kept.add(found)),
@@ -101,7 +116,9 @@ impl Kept {
             }
         }
         for root in roots {
-            match half_freed.contains(&root.part.nonce) && !planted!("upgrade-keeps-a-half-freed-root") {
+            match half_freed.contains(&root.part.nonce)
+                && !planted!("upgrade-keeps-a-half-freed-root")
+            {
                 true => kept.table[root.index] = kept.table[root.index].becoming(SlotState::Empty),
                 false => see(kept.add(root)),
             }

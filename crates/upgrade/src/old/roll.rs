@@ -48,7 +48,8 @@ impl Region {
     pub async fn roll(&self) -> Result<Roll, InDoubt> {
         let bytes = self.read(self.at.pages - LEN as u64, LEN).await?;
         let mut words = bytes[..BODIES].as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-        let mut roll = Roll { era: words.next().filter(|era| era >> 63 == 0).unwrap_or(0), ..Roll::default() };
+        let mut roll =
+            Roll { era: words.next().filter(|era| era >> 63 == 0).unwrap_or(0), ..Roll::default() };
         for (word, body) in words.zip(bytes[BODIES..].chunks(BODY_LEN)) {
             match (Card::decode(word, body), word & 3) {
                 (Some(card), VOTER) => _ = roll.voters.insert(card),
@@ -69,7 +70,11 @@ pub struct Rolls<'a> {
 impl Rolls<'_> {
     /// Whether the latest era on any roll may belong to this history.
     pub fn are_of(&self, history: u64) -> bool {
-        self.rolls.iter().map(|it| it.era).max().is_some_and(|era| (era >> 16) as u16 == history as u16)
+        self.rolls
+            .iter()
+            .map(|it| it.era)
+            .max()
+            .is_some_and(|era| (era >> 16) as u16 == history as u16)
     }
 
     pub fn voters(&self) -> impl Iterator<Item = &Card> {

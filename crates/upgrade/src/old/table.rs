@@ -82,7 +82,9 @@ impl Region {
         let (len, annexes) = (self.at.table.len(), self.header.geometry.annexes as usize);
         let mut words = self.words(self.slot(0), len).await?;
         let mut annexed = self.words(self.slot(len), annexes * ANNEX_LEN as usize).await?;
-        for (host, annex) in words[self.first_host()..].iter().zip(annexed.chunks_mut(ANNEX_LEN as usize)) {
+        for (host, annex) in
+            words[self.first_host()..].iter().zip(annexed.chunks_mut(ANNEX_LEN as usize))
+        {
             if *host as u32 != HOST {
                 annex.fill(0);
             }
@@ -98,7 +100,9 @@ impl Region {
         for (index, &word) in table.iter().enumerate() {
             let (finished, undone) = match word.state() {
                 SlotState::Empty | SlotState::Full => continue,
-                SlotState::Filling if planted!("upgrade-undoes-every-seal") => (SlotState::Empty, SlotState::Empty),
+                SlotState::Filling if planted!("upgrade-undoes-every-seal") => {
+                    (SlotState::Empty, SlotState::Empty)
+                }
                 SlotState::Filling => (SlotState::Full, SlotState::Empty),
                 // A free of format 7 left no mark on the root, so one that has claimed a part is as good as done.
                 SlotState::Taking if self.header.version == 7 => continue,

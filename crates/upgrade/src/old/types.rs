@@ -111,9 +111,21 @@ impl ShareWord {
     }
 
     /// The word of a live share that may have singles, pairs or both.
-    pub fn live(group: GroupId, [takes_singles, takes_pairs]: [bool; 2], is_damaged: bool) -> ShareWord {
+    pub fn live(
+        group: GroupId,
+        [takes_singles, takes_pairs]: [bool; 2],
+        is_damaged: bool,
+    ) -> ShareWord {
         let (state, refuses_singles) = (GroupState::Live, !takes_singles);
-        ShareWord { state, is_damaged, refuses_singles, takes_pairs, is_shut: false, life: 0, group }
+        ShareWord {
+            state,
+            is_damaged,
+            refuses_singles,
+            takes_pairs,
+            is_shut: false,
+            life: 0,
+            group,
+        }
     }
 
     /// Whether the share may have parts with so many copies.

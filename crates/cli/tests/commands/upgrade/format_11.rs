@@ -4,45 +4,21 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::process::Command;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use keelring::Pool;
 use keelring::admin::{self, Limit};
-use keelring_harness::{Launcher, Process};
+use keelring_harness::{Launcher, Warden};
 use keelring_node::Node;
-use keelring_protocol::layout::{
-    HEADER_LEN, Header, HolderWord, Layout, Part, Slot, SlotState, Term,
-};
+use keelring_protocol::layout::{HEADER_LEN, Header, Layout, Part, Slot, SlotState};
 
-use super::old_pool::{INDEXES, MINUTE, connect, nodes_on, pages, parcels, regions};
-use crate::fixture::{command, eventually, fails, start, succeeds, tamper};
+use super::old_pool::{INDEXES, MINUTE, connect, line, nodes_with_logs, pages, parcels, upgrade};
+use crate::fixture::{command, eventually, fails, succeeds, tamper};
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-11");
+pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-11");
 
-/// The address of the warden, which the servers list.
-const WARDEN: &str = "127.77.11.9:7412";
-
-pub static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| regions(FOLDER));
-
-/// The right to the warden's address, and today's nodes with the warden's directory beside their regions.
-pub fn nodes() -> (File, Launcher<Node>) {
-    let turn = File::create(std::env::temp_dir().join(format!("keelring-{WARDEN}"))).unwrap();
-    turn.lock().unwrap();
-    let nodes = nodes_on(&REGIONS, u64::from_le_bytes(REGIONS[0].as_chunks().0[4]));
-    let (archive, dir) = (format!("{FOLDER}/warden.tar.gz"), nodes.dir().join("warden"));
-    std::fs::create_dir(&dir).unwrap();
-    let mut tar = Command::new("tar");
-    assert!(
-        tar.args(["--no-same-owner", "-xmzf", &archive, "-C"]).arg(dir).status().unwrap().success()
-    );
-    (turn, nodes)
-}
-
-pub fn start_warden(nodes: &Launcher<Node>) -> Process {
-    let line = format!("warden --listen {WARDEN} --dir {}", nodes.dir().join("warden").display());
-    start(command(&nodes.pool_file(), &line)).0
+pub fn nodes() -> Launcher<Node> {
+    nodes_with_logs(FOLDER)
 }
 
 fn expect_everything(pool: &Pool) {
@@ -69,7 +45,6 @@ fn expect_everything(pool: &Pool) {
 
 /// Finishes the drain, and frees everything.
 pub fn check_and_empty(nodes: &mut Launcher<Node>) {
-    let _warden = start_warden(nodes);
     expect_everything(&nodes.pool);
     succeeds(&nodes.pool_file(), "server remove 2 --wait-s 60");
     nodes.stop(2);
@@ -90,24 +65,20 @@ pub fn check_and_empty(nodes: &mut Launcher<Node>) {
 
 #[test]
 fn an_upgrade_keeps_pairs_moved_parcels_a_drain_and_the_wardens_log() {
-    let (_turn, mut nodes) = nodes();
+    let mut nodes = nodes();
     let file = nodes.pool_file();
+    let _warden = Warden::start(&nodes.pool);
     nodes.restart(4).unwrap();
     for line in ["status", "doctor", "format --seats 32", "format --server 4 --seats 32"] {
         fails(&file, line, "keelring upgrade");
     }
     nodes.stop(4);
     nodes.stop(3);
-    fails(&file, "upgrade", "--lost 3");
+    fails(&file, &line(&nodes, ""), "--lost 3");
     nodes.restart(3).unwrap();
-
-    // A warden that has started too early harms nothing.
-    let early = start_warden(&nodes);
-    std::thread::sleep(Duration::from_secs(1));
-    assert!(succeeds(&file, "upgrade").contains("[0, 1, 2, 3]"));
-    expect_everything(&nodes.pool);
+    fails(&file, "upgrade", "no log was found of the old wardens at 127.77.11.9:7412");
+    assert!(succeeds(&file, &line(&nodes, "")).contains("[0, 1, 2, 3]"));
     assert!(succeeds(&file, "upgrade").contains("already"));
-    drop(early);
     check_and_empty(&mut nodes);
 }
 
@@ -131,9 +102,9 @@ pub fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>, u64)> {
 }
 
 #[test]
-fn an_upgrade_marks_the_moved_parts_before_any_warden_runs() {
-    let (_turn, nodes) = nodes();
-    succeeds(&nodes.pool_file(), "upgrade");
+fn an_upgrade_marks_the_moved_parts() {
+    let nodes = nodes();
+    drop(upgrade(&nodes, ""));
     // The drain of server 2 was under way, so no index has some of its guests.
     let mark = |(part, ..): (Part, _, _, _)| (part.birth?.server() == 4).then_some(part.is_named);
     let marks = Vec::from_iter(parts(&nodes.pool).into_iter().filter_map(mark));
@@ -143,60 +114,63 @@ fn an_upgrade_marks_the_moved_parts_before_any_warden_runs() {
 #[test]
 fn an_upgrade_that_can_read_no_index_refuses_or_keeps_the_moved_parts() {
     let indexes = {
-        let (_turn, nodes) = nodes();
-        succeeds(&nodes.pool_file(), "upgrade");
+        let nodes = nodes();
+        drop(upgrade(&nodes, ""));
         parts(&nodes.pool).into_iter().filter(|(part, ..)| part.key == Some(Vec::new()))
     };
-    let (_turn, mut nodes) = nodes();
+    let mut nodes = nodes();
     for (_, server, page, _) in indexes {
         let file = File::options().write(true).open(nodes.region(server)).unwrap();
         file.write_all_at(&[7; 8], (64 << 10) + page.unwrap()).unwrap();
     }
     let regions =
         || [0, 1, 2, 3].map(|it| std::fs::read(nodes.region(it)).unwrap().split_off(64 << 10));
-    let before = regions();
-    fails(&nodes.pool_file(), "upgrade", "--without-indexes");
+    let (before, _warden) = (regions(), Warden::start(&nodes.pool));
+    fails(&nodes.pool_file(), &line(&nodes, ""), "--without-indexes");
     assert!(regions() == before);
-    succeeds(&nodes.pool_file(), "upgrade --without-indexes");
+    succeeds(&nodes.pool_file(), &line(&nodes, "--without-indexes"));
     check_and_empty(&mut nodes);
 }
 
 #[test]
-fn an_upgrade_frees_the_pages_of_a_killed_client_with_a_long_lease() {
-    let layout = {
-        let (_turn, nodes) = nodes();
-        succeeds(&nodes.pool_file(), "upgrade");
-        Layout::new(admin::geometry(&nodes.pool, 0).unwrap(), 0)
-    };
-    let (_turn, mut nodes) = nodes();
-    let file = File::options().write(true).open(nodes.region(0)).unwrap();
-    for address in (0..layout.geometry.seats).map(|seat| layout.holder(seat as u16)) {
-        let old = HolderWord(u64::from_le_bytes(REGIONS[0].as_chunks().0[address as usize / 8]));
-        let new = old.with_term(Term::at_least(60 * MINUTE).unwrap());
-        file.write_all_at(&new.0.to_le_bytes(), (64 << 10) + address).unwrap();
+fn an_upgrade_makes_the_short_lease_30_s_unless_told_otherwise() {
+    for (flags, seconds) in [("", 30), ("--lease-s 4", 4), ("--lease-s 90", 90)] {
+        let nodes = nodes();
+        let _warden = upgrade(&nodes, flags);
+        let leases = [0, 1, 2, 3].map(|it| admin::geometry(&nodes.pool, it).unwrap().lease);
+        assert_eq!(leases, [Duration::from_secs(seconds); 4]);
     }
-    succeeds(&nodes.pool_file(), "upgrade");
-    check_and_empty(&mut nodes);
+}
+
+#[test]
+fn an_upgrade_frees_the_pages_of_killed_clients_whatever_their_leases() {
+    let nodes = nodes();
+    drop(upgrade(&nodes, "--lease-s 3600"));
+    for server in 0..4 {
+        let audit = admin::audit(&nodes.pool, server).unwrap();
+        assert!(audit.is_sound() && audit.free + audit.sealed == 4096, "{audit:?}");
+    }
 }
 
 #[test]
 fn upgrades_of_format_11_that_run_at_once_lose_nothing() {
-    let (_turn, mut nodes) = nodes();
-    let file = nodes.pool_file();
+    let mut nodes = nodes();
+    let (file, line, _warden) = (nodes.pool_file(), line(&nodes, ""), Warden::start(&nodes.pool));
     std::thread::scope(|threads| {
         for _ in 0..3 {
-            threads.spawn(|| command(&file, "upgrade").output().unwrap());
+            threads.spawn(|| command(&file, &line).output().unwrap());
         }
     });
-    succeeds(&file, "upgrade");
+    succeeds(&file, &line);
     check_and_empty(&mut nodes);
 }
 
 #[test]
 fn a_server_that_was_called_lost_is_upgraded_when_it_returns() {
-    let (_turn, mut nodes) = nodes();
+    let mut nodes = nodes();
+    let _warden = Warden::start(&nodes.pool);
     nodes.stop(1);
-    assert!(succeeds(&nodes.pool_file(), "upgrade --lost 1").contains("[0, 2, 3]"));
+    assert!(succeeds(&nodes.pool_file(), &line(&nodes, "--lost 1")).contains("[0, 2, 3]"));
     nodes.restart(1).unwrap();
     assert!(succeeds(&nodes.pool_file(), "upgrade").contains("[1]"));
     check_and_empty(&mut nodes);

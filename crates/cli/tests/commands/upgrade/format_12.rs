@@ -3,19 +3,19 @@
 //! freed a pair.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::process::Command;
 
 use keelring::admin::{self, Limit, ServerState};
 use keelring::{PAGE_SIZE, Pool};
+use keelring_harness::Launcher;
+use keelring_node::Node;
 
-use super::old_pool::{INDEXES, MINUTE, connect, nodes_on, pages, parcels, regions};
-use crate::fixture::{command, eventually, start, succeeds};
+use super::old_pool::{INDEXES, MINUTE, connect, nodes_with_logs, pages, parcels, upgrade};
+use crate::fixture::{eventually, succeeds};
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12");
+pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12");
 
-/// The wardens' address, which the servers list with three ports from 7412.
-const WARDENS: &str = "127.77.12.9";
+/// Another pool of that commit, whose tables have grown into their annexes.
+pub const ANNEXED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12/annexed");
 
 fn expect_everything(pool: &Pool) {
     let mut groups = eventually(|| admin::groups(pool).ok());
@@ -46,21 +46,9 @@ fn expect_everything(pool: &Pool) {
     assert_eq!(Vec::from_iter(map.teams().map(|it| (it.0, it.1.limit))), [("red-*", 50_000)]);
 }
 
-#[test]
-fn a_pool_of_format_12_opens_whole_with_its_wardens_logs() {
-    let turn = File::create(std::env::temp_dir().join(format!("keelring-{WARDENS}"))).unwrap();
-    turn.lock().unwrap();
-    let regions = regions(FOLDER);
-    let mut nodes = nodes_on(&regions, u64::from_le_bytes(regions[0].as_chunks().0[4]));
-    let (file, mut tar) = (nodes.pool_file(), Command::new("tar"));
-    tar.args(["--no-same-owner", "-xmzf", &format!("{FOLDER}/wardens.tar.gz"), "-C"]);
-    assert!(tar.arg(nodes.dir()).status().unwrap().success());
-    let _wardens = [0, 1, 2].map(|warden| {
-        let (port, dir) = (7412 + warden, nodes.dir().join(format!("warden-{warden}")));
-        start(command(&file, &format!("warden --listen {WARDENS}:{port} --dir {}", dir.display())))
-            .0
-    });
-
+/// Finishes the drain, and frees everything.
+pub fn check_and_empty(nodes: &mut Launcher<Node>) {
+    let file = nodes.pool_file();
     // The wardens finish the free, and free the copies of the round that was cut.
     let parcels = parcels(FOLDER);
     let copies = |group: &str| if group == "singles" { 1 } else { 2 };
@@ -90,4 +78,27 @@ fn a_pool_of_format_12_opens_whole_with_its_wardens_logs() {
     drop(client);
     connect(&pool).free_parcels(&Vec::from_iter(live().filter_map(|it| it.reference))).unwrap();
     eventually(|| pages(&pool).filter(|&pages| pages == (3 * 4096, 0)));
+}
+
+#[test]
+fn a_pool_of_format_12_opens_whole_with_its_wardens_logs() {
+    let mut nodes = nodes_with_logs(FOLDER);
+    let _warden = upgrade(&nodes, "");
+    check_and_empty(&mut nodes);
+}
+
+#[test]
+fn an_upgrade_keeps_the_parcels_in_annexes() {
+    let nodes = nodes_with_logs(ANNEXED);
+    let _warden = upgrade(&nodes, "");
+    let (client, parcels) = (connect(&nodes.pool), parcels(ANNEXED));
+    let group = client.join_group("small", MINUTE).unwrap();
+    let mut stored = Vec::from_iter((0..200).map(|key| group.put(&[key], &[key; 9]).unwrap()));
+    assert!(parcels.iter().all(|it| it.is_at(&client, &it.reference.unwrap()) == it.is_live));
+    stored.extend(parcels.iter().filter(|it| it.is_live).filter_map(|it| it.reference));
+    assert_eq!(group.list().unwrap().len(), stored.len());
+    client.free_parcels(&stored).unwrap();
+    drop((group, client));
+    let four = admin::configuration(&nodes.pool).unwrap().pool;
+    eventually(|| pages(&four).filter(|&pages| pages == (4 * 4096, 0)));
 }

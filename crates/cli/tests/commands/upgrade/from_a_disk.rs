@@ -1,11 +1,10 @@
 //! Regions of formats 7 and 11 that lay on disks, and come into memory as copies.
 
-use keelring_harness::{Launcher, Warden};
+use keelring_harness::Launcher;
 use keelring_node::{Config, Error, Node};
 
 use super::{format_11, old_pool};
 use crate::disks::{copy, folder_on_a_disk};
-use crate::fixture::succeeds;
 
 fn move_over_a_disk(nodes: &mut Launcher<Node>) {
     let disk = folder_on_a_disk();
@@ -30,15 +29,14 @@ fn move_over_a_disk(nodes: &mut Launcher<Node>) {
 fn a_pool_of_format_7_leaves_its_disks_whole() {
     let mut nodes = old_pool::nodes();
     move_over_a_disk(&mut nodes);
-    succeeds(&nodes.pool_file(), "upgrade");
-    let _warden = Warden::start(&nodes.pool);
+    let _warden = old_pool::upgrade(&nodes, "");
     old_pool::check_and_empty(&nodes.pool, old_pool::FOLDER);
 }
 
 #[test]
 fn a_pool_of_format_11_leaves_its_disks_whole() {
-    let (_turn, mut nodes) = format_11::nodes();
+    let mut nodes = format_11::nodes();
     move_over_a_disk(&mut nodes);
-    succeeds(&nodes.pool_file(), "upgrade");
+    let _warden = old_pool::upgrade(&nodes, "");
     format_11::check_and_empty(&mut nodes);
 }

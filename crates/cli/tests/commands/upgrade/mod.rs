@@ -1,4 +1,4 @@
-//! `keelring upgrade`, on regions that commits 325c1a76 and e47feb22 have left in the middle of their work.
+//! `keelring upgrade`, on regions that commits 325c1a76, e47feb22 and 94b4ce5a have left in the middle of their work.
 
 mod format_11;
 mod format_12;
@@ -6,6 +6,7 @@ mod from_a_disk;
 mod interrupted;
 mod old_pool;
 mod repairs;
+mod wardens;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -19,7 +20,7 @@ use keelring_protocol::layout::{Geometry, HEADER_LEN, Header};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
-use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, pages, parcels};
+use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, pages, parcels, upgrade};
 
 #[test]
 fn an_upgrade_keeps_every_parcel_group_and_setting() {
@@ -32,7 +33,6 @@ fn an_upgrade_keeps_every_parcel_group_and_setting() {
     let refusal = Client::connect(&nodes.pool, Options::default()).unwrap_err();
     assert!(refusal.to_string().contains("keelring upgrade"), "{refusal}");
 
-    // A warden that has started too early waits.
     let _warden = Warden::start(&nodes.pool);
     assert!(succeeds(&file, "upgrade").contains("[0, 1, 2, 3]"));
     assert!(succeeds(&file, "upgrade").contains("already"));
@@ -44,12 +44,13 @@ fn an_upgrade_needs_every_server_that_is_not_given_up() {
     let mut nodes = nodes();
     let file = nodes.pool_file();
     nodes.stop(3);
+    let _warden = Warden::start(&nodes.pool);
     fails(&file, "upgrade", "--lost 3");
     fails(&file, "upgrade --lost 3 --lost 9", "no server 9");
     fails(&file, "status", "format version 7");
     succeeds(&file, "upgrade --lost 3");
 
-    let (_warden, client) = (Warden::start(&nodes.pool), connect(&nodes.pool));
+    let client = connect(&nodes.pool);
     let list = |name| client.join_group(name, MINUTE).unwrap().list();
     assert_eq!(list("partial").unwrap().len(), 1);
     assert!(matches!(list("kept"), Err(Error::Parcel(ParcelError::PartlyLost { .. }))));
@@ -67,13 +68,13 @@ fn a_blank_server_founds_no_pool_beside_one_that_awaits_its_upgrade() {
     let mut nodes = nodes();
     let file = nodes.pool_file();
     nodes.restart(4).unwrap();
+    let _warden = Warden::start(&nodes.pool);
     fails(&file, "format --server 4 --seats 32", "awaits its upgrade");
     fails(&file, "format --server 4 --seats 32 --force", "awaits its upgrade");
     for line in ["status", "doctor"] {
         fails(&file, line, "upgrade --lost 4");
     }
     succeeds(&file, "upgrade");
-    let _warden = Warden::start(&nodes.pool);
     check_and_empty(&nodes.pool, FOLDER);
 }
 
@@ -87,7 +88,9 @@ fn a_node_that_doubts_its_region_is_not_called_lost() {
     let file = site.pool_file();
     let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
     let mut node = start(command(&file, &line)).0;
+    let warden = Warden::start(&site.pool);
     succeeds(&file, "format --seats 16");
+    drop(warden);
     kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
     node.child().wait().unwrap();
     let mut contained = Command::new("unshare");
@@ -97,19 +100,13 @@ fn a_node_that_doubts_its_region_is_not_called_lost() {
 }
 
 #[test]
-fn wardens_that_meet_the_upgraded_servers_one_by_one_inherit_each_group_once() {
+fn a_group_that_is_closed_while_an_upgraded_server_is_silent_stays_closed() {
     let mut nodes = nodes();
-    succeeds(&nodes.pool_file(), "upgrade");
+    let mut warden = upgrade(&nodes, "");
     nodes.stop(3);
-    let mut without = nodes.pool.clone();
-    without.servers[3].clear();
-    let mut warden = Warden::start(&without);
     let again = admin::groups(&nodes.pool).unwrap().into_iter().find(|it| it.label.name == "again");
+    // The group has a share on the silent server.
     admin::end_group_by_id(&nodes.pool, again.unwrap().id).unwrap_err();
-    let hasty = Options::default().with_transfer_deadline(Duration::from_secs(1));
-    let join =
-        Client::connect(&nodes.pool, hasty).unwrap().join_group("unheard of", MINUTE).map(drop);
-    assert!(matches!(join, Err(Error::Busy(_))), "{join:?}");
 
     warden.restart(&nodes.pool);
     nodes.restart(3).unwrap();
@@ -128,7 +125,7 @@ fn wardens_that_meet_the_upgraded_servers_one_by_one_inherit_each_group_once() {
 fn upgrades_that_run_at_once_lose_nothing() {
     for gap in [0, 5, 20].map(Duration::from_millis) {
         let nodes = nodes();
-        let file = nodes.pool_file();
+        let (file, _warden) = (nodes.pool_file(), Warden::start(&nodes.pool));
         std::thread::scope(|threads| {
             for _ in 0..3 {
                 threads.spawn(|| command(&file, "upgrade").output().unwrap());
@@ -136,39 +133,33 @@ fn upgrades_that_run_at_once_lose_nothing() {
             }
         });
         succeeds(&file, "upgrade");
-        let _warden = Warden::start(&nodes.pool);
         check_and_empty(&nodes.pool, FOLDER);
     }
 }
 
 #[test]
-fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_wardens() {
+fn a_server_that_is_lost_just_after_an_upgrade_is_reported_even_by_wiped_wardens() {
     for is_wiped in [false, true] {
         let mut nodes = nodes();
-        let file = nodes.pool_file();
-        succeeds(&file, "upgrade");
+        let (file, mut warden) = (nodes.pool_file(), upgrade(&nodes, ""));
         nodes.stop(3);
-        let mut without = nodes.pool.clone();
-        without.servers[3].clear();
-        let mut warden = Warden::start(&without);
         succeeds(&file, "server drain 3");
         succeeds(&file, "server remove 3 --force --stopped");
         if is_wiped {
-            let address = admin::wardens(&without).unwrap().into_iter().next().unwrap().0;
-            warden.stop();
-            succeeds(&file, &format!("warden remove {address}"));
+            drop(warden);
+            warden = Warden::start_empty(&nodes.pool);
+            succeeds(&file, "recover");
         }
-        let _successor = is_wiped.then(|| Warden::start(&without));
-        let client = connect(&without);
-        for name in ["kept", "only on server 3"] {
+        let client = connect(&nodes.pool);
+        // Wardens that have their log know that no group had the second name.
+        for (name, is_lost) in [("kept", true), ("only on server 3", is_wiped)] {
             let group = client.join_group(name, MINUTE).unwrap();
             let list =
                 eventually(|| Some(group.list()).filter(|it| !matches!(it, Err(Error::Busy(_)))));
-            assert!(
-                matches!(list, Err(Error::Parcel(ParcelError::PartlyLost { .. }))),
-                "{name}: {list:?}"
-            );
+            let says_so = matches!(list, Err(Error::Parcel(ParcelError::PartlyLost { .. })));
+            assert_eq!(says_so, is_lost, "{name}: {list:?}");
         }
+        drop(warden);
     }
 }
 
@@ -176,8 +167,7 @@ fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_warde
 fn a_drain_after_an_upgrade_loses_nothing() {
     let mut nodes = nodes();
     let file = nodes.pool_file();
-    succeeds(&file, "upgrade");
-    let _warden = Warden::start(&nodes.pool);
+    let _warden = upgrade(&nodes, "");
     succeeds(&file, "server drain 1");
     succeeds(&file, "server remove 1 --wait-s 30");
     nodes.stop(1);
@@ -202,11 +192,11 @@ fn an_upgraded_table_grows_as_the_old_parcels_go() {
     let (file, geometry) = (site.pool_file(), Geometry::new(4096));
     let line = format!("memnode --server 0 --size 20MiB --region {}", site.region(0).display());
     let _node = start(command(&file, &line));
+    let mut warden = Warden::start(&site.pool);
     succeeds(
         &file,
         &format!("format --pages 4096 --seats 32 --parcel-slots {}", geometry.parcel_slots),
     );
-    let mut warden = Warden::start(&site.pool);
     let fill = || {
         let client = connect(&site.pool);
         let group = client.join_group("job", MINUTE).unwrap();
@@ -246,10 +236,11 @@ fn a_large_pool_keeps_everything_in_the_files_of_its_old_nodes() {
             format!("--listen 127.77.7.{host}:7407 --region {} --size 258GiB", region.display());
         start(command(&file, &format!("memnode {flags}")))
     });
-    let began = Instant::now();
+    let mut pool = Pool::load(&file).unwrap();
+    pool.wardens = keelring_warden::local_list().unwrap();
+    pool.save(&file).unwrap();
+    let (_warden, began) = (Warden::start(&pool), Instant::now());
     println!("{} after {:?}", succeeds(&file, "upgrade"), began.elapsed());
-    let pool = Pool::load(&file).unwrap();
     assert_eq!(admin::configuration(&pool).unwrap().settings.added(), [4].into());
-    let _warden = Warden::start(&pool);
     check_and_empty(&pool, folder);
 }

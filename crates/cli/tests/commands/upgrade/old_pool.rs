@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use keelring::admin::{self, ClientId, Limit, ServerState};
 use keelring::{Client, Error, Options, PAGE_SIZE, ParcelError, ParcelRef, Pool, Transport};
-use keelring_harness::{Launcher, Site};
+use keelring_harness::{Launcher, Site, Warden};
 use keelring_node::{Config, Node};
 
-use crate::fixture::eventually;
+use crate::fixture::{eventually, succeeds};
 
 pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-7");
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -46,6 +46,35 @@ pub fn nodes_on(regions: &[Vec<u8>; 4], id: u64) -> Launcher<Node> {
         file.write_all_at(region, 64 << 10).unwrap();
     }
     nodes
+}
+
+/// Today's nodes on the regions in a folder of format 11 or 12. The old wardens' directories are beside them, in `old`.
+pub fn nodes_with_logs(folder: &str) -> Launcher<Node> {
+    let regions = regions(folder);
+    let nodes = nodes_on(&regions, u64::from_le_bytes(regions[0].as_chunks().0[4]));
+    unpack_logs(folder, &nodes.dir().join("old"));
+    nodes
+}
+
+pub fn unpack_logs(folder: &str, dir: &Path) {
+    std::fs::create_dir(dir).unwrap();
+    let line = format!("tar --no-same-owner -xmzf {folder}/warden*.tar.gz");
+    assert!(Command::new("sh").args(["-c", &line]).current_dir(dir).status().unwrap().success());
+}
+
+/// The command that upgrades these nodes, with these further flags.
+pub fn line(nodes: &Launcher<Node>, flags: &str) -> String {
+    let old = nodes.dir().join("old");
+    let logs = if old.exists() { format!(" --log {}", old.display()) } else { String::new() };
+    format!("upgrade{logs} {flags}").trim_end().into()
+}
+
+/// Starts the pool's new warden, and upgrades the pool.
+#[track_caller]
+pub fn upgrade(nodes: &Launcher<Node>, flags: &str) -> Warden {
+    let warden = Warden::start(&nodes.pool);
+    succeeds(&nodes.pool_file(), &line(nodes, flags));
+    warden
 }
 
 /// A line of `parcels.txt`.

@@ -149,7 +149,8 @@ pub fn shares(mut entries: Vec<Entry>, settings: &Settings) -> Vec<(usize, Found
         let keep = live.iter().map(|it| it.keep).max().unwrap_or_default();
         let label = Label { name: name.clone(), owner: String::new(), keep, born: 0 };
         let word = ShareWord::live(group, [true, false], is_damaged);
-        live.into_iter().map(move |it| (it.server, Found { place: it.place, word, label: Some(label.clone()) }))
+        live.into_iter()
+            .map(move |it| (it.server, Found { place: it.place, word, label: Some(label.clone()) }))
     });
     shares.collect()
 }

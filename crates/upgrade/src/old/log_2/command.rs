@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::groups::Change;
-use crate::old::log_3::rules::Limit;
 use super::Geometry;
-use crate::old::log_3::servers::{FormatRecord, Revision};
+use super::groups::Change;
 use super::view::Map;
+use crate::old::log_3::rules::Limit;
+use crate::old::log_3::servers::{FormatRecord, Revision};
 use crate::old::types::Shelf;
 
 /// A command, with a random number by which a repeat of it is known.

@@ -1,7 +1,7 @@
 //! The map that `keelring upgrade` gives a pool. It tells the first wardens that the servers have groups already.
 
-use crate::old::log_3::servers::Revision;
 use super::view::Map;
+use crate::old::log_3::servers::Revision;
 
 /// Wardens never give this revision out, since their first adoption jumps far past it.
 const INHERITED: Revision = Revision(1);

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::Geometry;
 use super::command::{Command, Order};
 use super::groups::Groups;
-use super::Geometry;
-use crate::old::log_3::servers::{Entry, Revision, check_rack};
 use super::view::{COMMAND_BITS, Map};
+use crate::old::log_3::servers::{Entry, Revision, check_rack};
 use crate::old::types::{ClientId, ServerState};
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
@@ -127,7 +127,7 @@ impl Map {
                         self.reserved.remove(&server);
                         let entry = self.servers.entry(server).or_default();
                         entry.succeed(address, format.clone(), now);
-entry.earlier_machines.truncate(EARLIER_MACHINES_MAX);
+                        entry.earlier_machines.truncate(EARLIER_MACHINES_MAX);
                     }
                 }
             }
@@ -149,7 +149,7 @@ entry.earlier_machines.truncate(EARLIER_MACHINES_MAX);
                 }
                 let entry = self.servers.entry(server).or_default();
                 entry.succeed(address, Some(format.clone()), now);
-entry.earlier_machines.truncate(EARLIER_MACHINES_MAX);
+                entry.earlier_machines.truncate(EARLIER_MACHINES_MAX);
                 entry.rack.clone_from(rack);
             }
             Command::Drain { server, added, is_draining } => {

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::old::log_3::rules::{EVICTIONS_MAX, Evictions, Limits};
-use crate::old::log_3::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
+use crate::old::log_3::servers::{
+    ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY,
+};
 use crate::old::log_3::teams::Teams;
 use crate::old::types::SERVERS_MAX;
-use crate::old::types::{Bygones, ServerState, MAP_LEN_MAX, Shelves};
+use crate::old::types::{Bygones, MAP_LEN_MAX, ServerState, Shelves};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
 /// evictions, and the servers' earlier formats.
-const ROOM: usize = MAP_LEN_MAX
-    - 1024
-    - 8 * EVICTIONS_MAX
-    - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
+const ROOM: usize =
+    MAP_LEN_MAX - 1024 - 8 * EVICTIONS_MAX - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
 
 /// The most bytes that a shelf takes in a copy, apart from its doubts.
 const SHELF_LEN: usize = 104;

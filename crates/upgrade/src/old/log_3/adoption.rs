@@ -37,12 +37,6 @@ impl Map {
         (base.unwrap_or(self.revision), self.revision)
     }
 
-    /// How many servers have been removed since the base. Each may have taken a mark along.
-    pub fn provisional_removals(&self) -> usize {
-        let removed = self.servers.values().filter(|it| it.state == ServerState::Removed);
-        removed.filter(|it| self.is_after_base(it.revised)).count()
-    }
-
     fn is_after_base(&self, revision: Revision) -> bool {
         self.base.is_some_and(|base| revision > base)
     }
@@ -69,9 +63,7 @@ impl Map {
         let latest = self.revision.max(found.revision);
         if !self.is_founded() || is_newer {
             let own = std::mem::replace(self, found.clone());
-            if own.is_provisional()
-                && !own.is_foreign_to(found)
-            {
+            if own.is_provisional() && !own.is_foreign_to(found) {
                 self.carry_over(own);
             }
         }

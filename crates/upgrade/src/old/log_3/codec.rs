@@ -10,8 +10,8 @@ use serde::Deserialize;
 use super::servers::{ADDRESS_LEN_MAX, Entry, Revision};
 use super::toll::Toll;
 use super::view::Map;
-use crate::old::types::SERVERS_MAX;
 use crate::old::bytes::{checksum, decode};
+use crate::old::types::SERVERS_MAX;
 
 /// The start of a copy.
 #[derive(Deserialize)]

@@ -21,31 +21,11 @@ pub enum Limit {
     Unlimited,
 }
 
-/// How well a pattern describes a client's name, if it does.
-pub fn closeness(pattern: &str, name: &str) -> Option<usize> {
-    // Operators see no more of a name than this.
-    let name = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
-    match pattern.strip_suffix('*') {
-        _ if pattern == name => Some(usize::MAX),
-        Some(start) if name.starts_with(start) => Some(start.len()),
-        _ => None,
-    }
-}
-
 /// The limits, by pattern.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits(pub BTreeMap<String, Limit>);
 
 impl Limits {
-    pub fn of(&self, name: &str) -> Option<u64> {
-        let matches =
-            self.0.iter().filter_map(|(pattern, it)| Some((closeness(pattern, name)?, *it)));
-        match matches.max()? {
-            (_, Limit::Pages(pages)) => Some(pages),
-            (_, Limit::Unlimited) => None,
-        }
-    }
-
     pub fn set(&mut self, pattern: &str, limit: Option<Limit>) -> Result<(), String> {
         if !(1..=NAME_LEN_MAX).contains(&pattern.len()) || pattern.contains(char::is_control) {
             return Err(format!("a client's name is 1 to {NAME_LEN_MAX} bytes of printable text"));
@@ -66,16 +46,6 @@ impl Limits {
     }
 }
 
-/// Checks the limits of a pool file.
-///
-/// # Errors
-///
-/// Says what is wrong with a pattern, or that there are too many.
-pub fn check_limits(limits: &BTreeMap<String, Limit>) -> Result<(), String> {
-    let mut checked = Limits::default();
-    limits.iter().try_for_each(|(pattern, &limit)| checked.set(pattern, Some(limit)))
-}
-
 /// The last clients that were evicted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evictions {
@@ -92,11 +62,6 @@ impl Evictions {
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
         self.clients.iter().map(|bytes| ClientId(u64::from_le_bytes(*bytes)))
-    }
-
-    /// How many there have ever been.
-    pub fn count(&self) -> u64 {
-        self.forgotten.saturating_add(self.clients.len() as u64)
     }
 
     pub fn add(&mut self, client: ClientId) {

@@ -125,7 +125,6 @@ impl FormatRecord {
             earlier: earlier_on(header.server as usize, &header.earlier_formats),
         }
     }
-
 }
 
 fn earlier_on(server: usize, hashes: &[u16]) -> Vec<u16> {

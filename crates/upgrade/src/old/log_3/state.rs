@@ -66,8 +66,7 @@ impl State {
             self.starts.insert(server, start);
             return Ok(());
         }
-        if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
-        {
+        if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce) {
             return outcome.clone();
         }
         let outcome = self.obey(command);
@@ -166,40 +165,13 @@ impl State {
         }
     }
 
-    /// The pool's map.
-    pub fn map(&self) -> &Map {
-        &self.map
-    }
-
-    /// The pool's groups.
-    pub fn groups(&self) -> &Groups {
-        &self.groups
-    }
-
-    /// Whether the map has been compared with the servers' copies since the cold start of this era.
-    pub fn is_adopted_in(&self, era: u32) -> bool {
-        self.era == Some(era)
-    }
-
-    pub fn may_be_old(&self) -> bool {
-        self.may_be_old
-    }
-
     pub fn run(&self, server: usize) -> Option<u64> {
         self.runs.get(&server).copied()
-    }
-
-    pub fn start(&self, server: usize) -> Option<NodeStart> {
-        self.starts.get(&server).copied()
     }
 
     fn longest_lease(&self) -> Duration {
         let leases = self.map.members().filter_map(|at| Some(self.geometry(at)?.lease));
         leases.max().unwrap_or(LEASE)
-    }
-
-    pub fn lifetime(&self, server: usize) -> Option<Lifetime> {
-        self.lifetimes.get(&server).copied()
     }
 
     pub fn geometry(&self, server: usize) -> Option<Geometry> {
@@ -261,8 +233,7 @@ impl Map {
             }
             Command::Formatted { server, replaces, ref format, .. } => {
                 let entry = self.member(server)?;
-                if ![replaces, Some(format.id)].contains(&entry.format_id())
-                {
+                if ![replaces, Some(format.id)].contains(&entry.format_id()) {
                     return Err(format!(
                         "server {server} was formatted by somebody else meanwhile"
                     ));
@@ -300,9 +271,7 @@ impl Map {
         }
         let now = self.revision;
         let entry = self.member(server)?;
-        if entry.state == ServerState::Active
-            || entry.revised != drained
-        {
+        if entry.state == ServerState::Active || entry.revised != drained {
             return Err(format!("server {server} has lent pages again; see `keelring status`"));
         }
         (entry.state, entry.revised) = (ServerState::Removed, now);
@@ -315,8 +284,7 @@ impl Map {
     }
 
     fn machine(&mut self, server: usize, added: Revision) -> Result<&mut Entry, String> {
-        let entry = Some(self.member(server)?)
-            .filter(|entry| entry.added == added);
+        let entry = Some(self.member(server)?).filter(|entry| entry.added == added);
         entry.ok_or_else(|| {
             format!("another machine has become server {server}; see `keelring status`")
         })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::rules::{Limit, Limits, closeness};
+use super::rules::{Limit, Limits};
 
 /// The most teams that may have a limit at once.
 const TEAMS_MAX: usize = 64;
@@ -16,33 +16,6 @@ pub struct Team {
     pub limit: u64,
     /// About how many it had when the wardens' leader last counted. The fuller the team, the closer this is.
     pub used: u64,
-}
-
-impl Team {
-    /// Whether the client of this name is in the team of this pattern.
-    pub fn has(pattern: &str, client: &str) -> bool {
-        closeness(pattern, client).is_some()
-    }
-
-    /// Adds up the pages of those holders that are in the team of this pattern.
-    pub fn sum<'a>(pattern: &str, holders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
-        holders
-            .filter(|(name, _)| Team::has(pattern, name))
-            .fold(0, |sum, (_, pages)| pages.saturating_add(sum))
-    }
-
-    pub fn room(self) -> u64 {
-        self.limit.saturating_sub(self.used)
-    }
-
-    /// Whether a new count is worth a new map, which every client has to read.
-    pub fn is_outdated_by(self, used: u64) -> bool {
-        let room = Team { used, ..self }.room();
-        // A count that is far over the limit matters too, since clients start from it if the leader goes.
-        (room == 0) != (self.room() == 0)
-            || room.abs_diff(self.room()) > self.room() / 8
-            || used.abs_diff(self.used) > self.limit.max(self.used) / 8
-    }
 }
 
 /// The teams, by pattern.

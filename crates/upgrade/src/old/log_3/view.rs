@@ -5,19 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
-use super::servers::{
-    ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY,
-};
+use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
 use super::teams::Teams;
-use crate::old::types::{Bygones, ClientId, ServerState, MAP_LEN_MAX, Shelves};
 use crate::old::types::SERVERS_MAX;
+use crate::old::types::{Bygones, MAP_LEN_MAX, ServerState, Shelves};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
 /// evictions, and the servers' earlier formats.
-const ROOM: usize = MAP_LEN_MAX
-    - 1024
-    - 8 * EVICTIONS_MAX
-    - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
+const ROOM: usize =
+    MAP_LEN_MAX - 1024 - 8 * EVICTIONS_MAX - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
 
 /// The most bytes that a shelf takes in a copy, apart from its doubts.
 const SHELF_LEN: usize = 104;
@@ -54,9 +50,6 @@ pub struct Map {
 }
 
 impl Map {
-    /// The pattern of the pool's default limit.
-    pub const EVERY_CLIENT: &str = "*";
-
     /// A number that each change by the wardens raises.
     pub fn revision(&self) -> Revision {
         self.revision
@@ -67,16 +60,6 @@ impl Map {
         self.revision == Revision::default()
     }
 
-    /// The evicted clients that the pool remembers, oldest first.
-    pub fn evicted(&self) -> impl Iterator<Item = ClientId> {
-        self.evictions.clients()
-    }
-
-    /// Where the parts are that have moved, by the number of the server on which they were first sealed.
-    pub fn shelves(&self) -> &Shelves {
-        &self.shelves
-    }
-
     /// The numbers of the pool's servers, lending or draining.
     pub fn members(&self) -> impl Iterator<Item = usize> {
         self.servers.keys().copied().filter(|&server| self.lists(server))
@@ -85,15 +68,6 @@ impl Map {
     /// Whether any server has had this number since the pool was founded.
     pub fn has_heard_of(&self, server: usize) -> bool {
         self.servers.contains_key(&server)
-    }
-
-    /// Whether a server lends pages. A server that the list lacks counts as removed.
-    pub fn server_state(&self, server: usize) -> ServerState {
-        match self.servers.get(&server) {
-            Some(entry) => entry.state,
-            None if self.is_founded() => ServerState::Removed,
-            None => ServerState::Active,
-        }
     }
 
     /// The rack that an operator has declared for a server.
@@ -136,9 +110,7 @@ impl Map {
 
     /// Takes in what another copy knows better, and says whether there was any such thing.
     pub fn advance(&mut self, other: &Map) -> bool {
-        if self.is_foreign_to(other)
-            && (other.is_fixed() || !self.shares_a_region(other))
-        {
+        if self.is_foreign_to(other) && (other.is_fixed() || !self.shares_a_region(other)) {
             false
         } else if self.is_fixed() && other.is_fixed() {
             self.take_later_formats(other)
@@ -167,7 +139,6 @@ impl Map {
         }
         is_news
     }
-
 }
 
 /// What only the protocol asks.
@@ -245,7 +216,6 @@ impl Map {
         limits.iter().try_for_each(|(pattern, &limit)| self.limits.set(pattern, Some(limit)))?;
         self.expect_room()
     }
-
 
     /// Notes a server's format, if no warden had to.
     pub fn record_fixed_format(&mut self, server: usize, format: FormatRecord) {

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, millis,
 };
+use crate::old::log_2::view::Map;
+use crate::old::log_3::servers::Revision;
 use crate::old::types::LEASE;
 use crate::old::types::{Copies, GroupId, Label, NAME_LEN_MAX};
-use crate::old::log_3::servers::Revision;
-use crate::old::log_2::view::Map;
 
 /// A client that has been absent for so long is forgotten. If it comes back, it says where it is a member.
 const FORGET_AFTER: Duration = Duration::from_secs(300);

@@ -13,8 +13,8 @@
 use std::collections::BTreeSet;
 
 use super::{Group, Groups, Tick, Time};
-use crate::old::types::{Copies, ServerState};
 use crate::old::log_2::view::Map;
+use crate::old::types::{Copies, ServerState};
 
 impl Groups {
     /// Ends what is due. The tick's servers have been silent for the time `elapsed`.

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::old::types::Copies;
 use crate::old::log_2::view::Map;
+use crate::old::types::Copies;
 
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

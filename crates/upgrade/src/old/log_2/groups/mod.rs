@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::old::log_3::groups::{Attendance, Stay};
 pub use change::{Change, Tick};
 pub use exposure::Exposure;
-pub use crate::old::log_3::groups::{Attendance, Stay};
 pub use names::Closing;
 pub use recovery::{Found, Survey};
 

@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Group, Groups, INDEXES, Left, millis};
-use crate::old::types::{Copies, GroupId, GroupState, Label, ShareWord};
 use crate::old::log_2::view::Map;
+use crate::old::types::{Copies, GroupId, GroupState, Label, ShareWord};
 
 /// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
 const GRACE: Duration = Duration::from_secs(3);

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, Tick,
 };
-use crate::old::types::{Copies, GroupId, Label, NAME_LEN_MAX};
 use crate::old::log_3::servers::Revision;
 use crate::old::log_3::view::Map;
+use crate::old::types::{Copies, GroupId, Label, NAME_LEN_MAX};
 
 /// A change to the groups. These lie on disks, so variants are only appended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,8 +107,7 @@ impl Groups {
                 *latest = drained.max(*latest);
             }
             Change::EmptiedSince { server, format_id, drained, seen }
-                if has_format(server, format_id)
-                    && (seen == self.uncoverings) =>
+                if has_format(server, format_id) && (seen == self.uncoverings) =>
             {
                 let latest = self.emptied.entry(server).or_default();
                 *latest = drained.max(*latest);

@@ -37,13 +37,6 @@ pub struct Comebacks {
     pub count: u64,
 }
 
-impl Tick {
-    /// Whether this says more than that time has passed.
-    pub fn has_news(&self) -> bool {
-        *self != Tick { seen: self.seen, elapsed: self.elapsed, ..Tick::default() }
-    }
-}
-
 impl Groups {
     /// A group may be older than the wardens' record of a server with this lease.
     fn lengthen_keep_times(&mut self, lease: Duration) {
@@ -96,11 +89,6 @@ impl Groups {
         let client = self.clients.get(&client)?;
         let millis = client.absent_since.map(|at| (self.clock - at).try_into().unwrap_or_default());
         millis.map(Duration::from_millis).or(client.absent_for)
-    }
-
-    /// For how long keep times still stand after a cold start or an upgrade.
-    pub fn grace(&self) -> Duration {
-        Duration::from_millis(self.grace.max(0) as u64)
     }
 
     fn is_long_absent(&self, client: &Client) -> bool {

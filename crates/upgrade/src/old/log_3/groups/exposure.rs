@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::old::types::Copies;
 use crate::old::log_3::view::Map;
+use crate::old::types::Copies;
 
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,16 +32,6 @@ impl Exposure {
         }
     }
 
-    /// Whether a pair may lack a copy, or have both in one rack, even if every server answers.
-    pub fn is_exposed(&self) -> bool {
-        !self.lost.is_empty() || self.may_share_racks
-    }
-
-    /// Whether each pair has both its copies on servers that answer.
-    pub fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
-        self.lost.is_empty() && self.pairs.difference(&self.covered).all(|&at| answers(at))
-    }
-
     pub fn allow(&mut self, server: usize, copies: Copies) {
         match copies {
             Copies::One => self.singles.insert(server),
@@ -63,21 +53,6 @@ impl Exposure {
         let is_second = self.lost.iter().any(may_be_twin);
         self.lost.extend(had_pairs.then_some(server));
         self.singles.contains(&server) || had_pairs && is_second
-    }
-
-    /// Whether [`mend`](Self::mend) would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
-    pub fn could_be_mended(
-        &self,
-        surveyed: &BTreeSet<usize>,
-        silent: &BTreeSet<usize>,
-        map: &Map,
-    ) -> bool {
-        let unseen = &(&self.pairs - surveyed) - &self.covered;
-        let hides_no_pair = |&at: &usize| {
-            silent.contains(&at)
-                && (!unseen.union(&self.lost).any(|&it| self.may_be_twins(at, it, map)))
-        };
-        (self.is_exposed() || !unseen.is_empty()) && unseen.iter().all(hides_no_pair)
     }
 
     fn may_be_twins(&self, one: usize, other: usize, map: &Map) -> bool {

@@ -17,15 +17,9 @@ impl Groups {
         self.inherited = Some(BTreeSet::new());
     }
 
-    /// Whether a server that is yet to be surveyed may have a group of this name.
-    pub fn may_yet_inherit(&self, name: &str) -> bool {
-        self.inherited.is_some() && self.named(name).is_none()
-    }
-
     /// Whether a group was inherited, and has been closed since.
     pub fn is_spent(&self, id: GroupId) -> bool {
-        self.inherited.as_ref().is_some_and(|all| all.contains(&id))
-            && self.get(id).is_none()
+        self.inherited.as_ref().is_some_and(|all| all.contains(&id)) && self.get(id).is_none()
     }
 
     /// Hears what a survey has taken in, and says whether the upgrade explains all of that.

@@ -36,4 +36,3 @@ pub enum Stay {
     /// In just these, whatever the wardens have heard before.
     Only(Vec<GroupId>),
 }
-

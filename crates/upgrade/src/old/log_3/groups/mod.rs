@@ -13,7 +13,6 @@ mod names;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeFrom;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,8 +22,8 @@ pub use expiry::{Comebacks, Tick};
 pub use exposure::Exposure;
 pub use messages::{Attendance, Stay};
 pub use names::Closing;
-pub use recovery::{Found, Survey};
 pub use recovery::Trust;
+pub use recovery::{Found, Survey};
 
 use crate::old::types::{Bygones, GroupId, Label};
 
@@ -36,9 +35,6 @@ pub const GROUPS_MAX: usize = 1 << 17;
 
 /// The name of the wardens' own group, which holds the indexes of the shelves. Nobody joins it, and it never expires.
 pub const INDEXES: &str = "keelring:indexes";
-
-/// The ids of the clients by which the leader keeps groups for members that it may have forgotten. No process has one.
-pub const PLACEHOLDERS: RangeFrom<u64> = 1 << 63..;
 
 /// Milliseconds on the wardens' clock, which runs only while they can see who is present.
 type Time = i64;
@@ -104,7 +100,7 @@ pub struct Group {
 
 /// When a member last left a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Left {
+pub enum Left {
     Never,
     /// With the change of this serial. The clock is behind, so only a later tick can give the time.
     Lately(u64),
@@ -121,12 +117,6 @@ pub struct Client {
     pub absent_for: Option<Duration>,
     /// The serial of its last change.
     heard_at: u64,
-}
-
-impl Client {
-    pub fn is_absent(&self) -> bool {
-        self.absent_since.is_some()
-    }
 }
 
 /// The places of one server, under the format that the map has for it.
@@ -148,11 +138,6 @@ impl Groups {
         self.living.iter().map(|(id, group)| (*id, group))
     }
 
-    /// The servers that may have shares which the wardens have forgotten.
-    pub fn unsurveyed(&self) -> &BTreeSet<usize> {
-        &self.unsurveyed
-    }
-
     /// The shares on a server whose parts are yet to be freed.
     pub fn ended_on(&self, server: usize) -> impl Iterator<Item = (GroupId, u16)> {
         self.servers.get(&server).into_iter().flat_map(|it| &it.ended).map(|(id, at)| (*id, *at))
@@ -168,47 +153,12 @@ impl Groups {
         self.servers.get(&server)?.taken.get(&place).copied()
     }
 
-    pub fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
-        self.servers.get(&server).into_iter().flat_map(|it| it.taken.values().copied())
-    }
-
-    pub fn has_shares_on(&self, server: usize) -> bool {
-        self.servers.get(&server).is_some_and(|it| !it.taken.is_empty())
-    }
-
-    pub fn clients(&self) -> &BTreeMap<u64, Client> {
-        &self.clients
-    }
-
-    /// The placeholders that are in any group.
-    pub fn placeholders(&self) -> impl Iterator<Item = u64> {
-        self.clients.range(PLACEHOLDERS).filter(|it| !it.1.groups.is_empty()).map(|it| *it.0)
-    }
-
-    /// Whether a client may have joined this group before the last cold start.
-    pub fn may_have_forgotten_members(&self, group: &Group) -> bool {
-        group.label.born <= self.started_at && group.label.name != INDEXES
-    }
-
     pub fn serial(&self) -> u64 {
         self.serial
     }
 
     pub fn decided(&self) -> u64 {
         self.decided
-    }
-
-    pub fn comebacks(&self) -> &BTreeMap<usize, Comebacks> {
-        &self.comebacks
-    }
-
-    pub fn relabelled(&self) -> u64 {
-        self.relabelled
-    }
-
-    /// How many of a group's members are present.
-    pub fn present(&self, group: &Group) -> usize {
-        group.members.range(..PLACEHOLDERS.start).filter(|it| !self.clients[it].is_absent()).count()
     }
 
     /// For how much longer a group lasts, if no member is present and its keep time has begun.
@@ -226,14 +176,5 @@ impl Groups {
         };
         let mut absences = group.members.iter().map(|it| self.clients[it].absent_since);
         absences.try_fold(left, |latest, since| Some(latest.max(since?)))
-    }
-
-    /// After how much time a tick would end a group, or begin its keep time.
-    pub fn next_due(&self) -> Option<Duration> {
-        let due = |group: &Group| match group.left {
-            Left::Lately(_) => Some(Duration::ZERO),
-            _ => self.time_left(group),
-        };
-        self.living.values().filter_map(due).min()
     }
 }

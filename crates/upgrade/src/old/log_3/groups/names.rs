@@ -31,9 +31,7 @@ impl Groups {
     /// Gives a group its name, unless a later one has that.
     pub fn name(&mut self, id: GroupId) {
         let Label { name, born, .. } = &self.living[&id].label;
-        let is_latest = self.named(name).is_none_or(|rival| {
-            self.living[&rival].label.born < *born
-        });
+        let is_latest = self.named(name).is_none_or(|rival| self.living[&rival].label.born < *born);
         if is_latest && !self.bygones.contains_key(&id) {
             self.shadowed.remove(&id);
             self.shadowed.extend(self.names.insert(name.clone(), id));
@@ -55,17 +53,6 @@ impl Groups {
         self.shadowed.iter().copied().filter(move |it| self.living[it].label.name == name)
     }
 
-    /// Fills in what an operator's close lacks.
-    pub fn describe(&self, closing: Closing) -> Closing {
-        let Closing { group, .. } = closing;
-        match self.get(group).map(|it| &it.label).or(self.remnants.get(&group)) {
-            Some(Label { name, born, .. }) if closing.name.is_empty() => {
-                Closing { name: name.clone(), born: *born, ..closing }
-            }
-            _ => closing,
-        }
-    }
-
     /// The other groups that a close must make bygone.
     pub fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
         if ["", INDEXES].contains(&name.as_str()) {
@@ -79,14 +66,6 @@ impl Groups {
             .filter(|(id, label)| id != group && label.born <= *born && label.name == *name)
             .map(|(id, _)| id)
             .collect()
-    }
-
-    /// Whether a close would change anything.
-    pub fn is_open(&self, closing: &Closing) -> bool {
-        match self.get(closing.group) {
-            Some(group) => group.label.name != INDEXES,
-            None => self.outdated_by(closing).iter().any(|id| !self.bygones.contains_key(id)),
-        }
     }
 
     pub fn close(&mut self, closing: &Closing) {

@@ -16,8 +16,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Group, Groups, INDEXES, Left, millis};
-use crate::old::types::{Copies, GroupId, GroupState, Label, ShareWord};
 use crate::old::log_3::view::Map;
+use crate::old::types::{Copies, GroupId, GroupState, Label, ShareWord};
 
 /// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
 const GRACE: Duration = Duration::from_secs(3);
@@ -78,8 +78,7 @@ impl Groups {
         for server in BTreeSet::from_iter(known.filter(is_gone)) {
             self.servers.remove(&server);
             // Whatever the wardens may have forgotten about this server can no longer be found out.
-            let was_unsurveyed =
-                self.unsurveyed.remove(&server);
+            let was_unsurveyed = self.unsurveyed.remove(&server);
             if was_unsurveyed && self.inherited.is_some() {
                 self.doubt_all(server);
             }
@@ -89,15 +88,12 @@ impl Groups {
             let was_empty = self.is_emptied(server, before)
                 && (self.is_emptied(server, after) || !after.lists(server))
                 && !self.has_forgotten();
-            let may_hide_shares = was_unsurveyed
-                && (self.trust != Trust::Proven);
+            let may_hide_shares = was_unsurveyed && (self.trust != Trust::Proven);
             self.emptied.remove(&server);
             for (id, group) in &mut self.living {
                 let is_unknown = may_hide_shares && group.label.born <= self.started_at;
                 let is_lost = !is_orderly && !was_empty;
-                if is_lost
-                    && (group.exposure.lose(server, before) || is_unknown)
-                {
+                if is_lost && (group.exposure.lose(server, before) || is_unknown) {
                     group.lost_on = Some(server);
                     self.unproven.entry(*id).and_modify(|may_be_lost| *may_be_lost = true);
                 }
@@ -106,33 +102,26 @@ impl Groups {
             }
         }
         self.settle();
-        for &server in before
-            .silent
-            .difference(&after.silent)
-        {
+        for &server in before.silent.difference(&after.silent) {
             self.uncover(server);
         }
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
         if after.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
-                exposure.may_share_racks |=
-                    !exposure.pairs.is_empty();
+                exposure.may_share_racks |= !exposure.pairs.is_empty();
             }
         }
     }
 
     /// Whether a server was seen to be empty in the drain that this map has.
     pub fn is_emptied(&self, server: usize, map: &Map) -> bool {
-        self.emptied.get(&server).is_some_and(|&drained| {
-            drained == map.revised_at(server)
-        })
+        self.emptied.get(&server).is_some_and(|&drained| drained == map.revised_at(server))
     }
 
     /// Hears that the wardens have adopted a pool that has had wardens before.
     pub fn start_cold(&mut self, map: &Map, mark: u64, trust: Trust) {
         // The marks of one adoption say nothing of the shares that it has yet to find.
-        let was_in_doubt = self.trust == Trust::Unproven
-            && !self.unsurveyed.is_empty();
+        let was_in_doubt = self.trust == Trust::Unproven && !self.unsurveyed.is_empty();
         if trust != Trust::Behind && !self.has_forgotten() && !was_in_doubt {
             self.trust = trust;
         }
@@ -143,8 +132,7 @@ impl Groups {
         for group in self.living.values_mut() {
             group.left = Left::Lately(self.serial);
         }
-        self.unsurveyed =
-            map.members().collect();
+        self.unsurveyed = map.members().collect();
         map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
         if let Some(server) = map.members().next().filter(|_| trust == Trust::Behind) {
             (self.grace, self.trust) = (millis(LONG_GRACE), trust);
@@ -167,8 +155,7 @@ impl Groups {
 
     /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
     pub fn is_behind(&self, mark: u64) -> bool {
-        self.has_forgotten() && self.inherited.is_none()
-            || mark % SERIALS > self.decided
+        self.has_forgotten() && self.inherited.is_none() || mark % SERIALS > self.decided
     }
 
     /// Whether a server that is yet to be surveyed may have any group, or show that it has ended.
@@ -202,8 +189,7 @@ impl Groups {
     fn settle(&mut self) {
         if self.unsurveyed.is_empty() {
             let unproven = std::mem::take(&mut self.unproven);
-            if std::mem::take(&mut self.trust) == Trust::Behind
-            {
+            if std::mem::take(&mut self.trust) == Trust::Behind {
                 unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
             }
         }
