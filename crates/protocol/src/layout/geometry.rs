@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Layout;
+use super::{ByteReader, Layout, put_ids};
 use crate::base::timing::{DEFAULT_LEASE, LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
@@ -154,6 +154,31 @@ impl Geometry {
             return Err(format!("segment length is {}; choose a power of two", self.segment_len));
         }
         Ok(())
+    }
+
+    /// Appends the geometry to a header.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let [lease, quarantine] = [self.lease, self.quarantine].map(|it| it.as_millis() as u32);
+        put_ids(out, &[self.pages, self.batch, self.lanes, self.seats, self.segment_len]);
+        put_ids(out, &[self.parcel_slots, self.annexes, lease, quarantine]);
+        put_ids(out, &[self.has_wardens_seat, self.has_grown_groups]);
+    }
+
+    /// Reads what [`encode`](Self::encode) has written. The result has yet to be [checked](Self::check).
+    pub fn decode(reader: &mut ByteReader) -> Option<Geometry> {
+        Some(Geometry {
+            pages: reader.u32()?,
+            batch: reader.u32()?,
+            lanes: reader.u32()?,
+            seats: reader.u32()?,
+            segment_len: reader.u32()?,
+            parcel_slots: reader.u32()?,
+            annexes: reader.u32()?,
+            lease: Duration::from_millis(reader.u32()?.into()),
+            quarantine: Duration::from_millis(reader.u32()?.into()),
+            has_wardens_seat: reader.u32()? != 0,
+            has_grown_groups: reader.u32()? != 0,
+        })
     }
 
     /// The bytes that the allocator itself uses. The geometry must pass [`check`](Self::check).
