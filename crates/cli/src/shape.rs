@@ -65,20 +65,7 @@ impl Shape {
             ByteSize(offered),
             ByteSize(self.with_pages(1, reference).region_len())
         );
-        let mut geometry = self.with_pages(pages, reference);
-        geometry.has_grown_groups &= geometry.region_len() <= offered;
-        let tight =
-            Geometry { has_wardens_seat: false, ..geometry }.with_seats(geometry.client_seats());
-        if (tight.region_len()..geometry.region_len()).contains(&offered) {
-            ensure!(
-                tight.seats > 1,
-                "server {server} has no room for the wardens' own seat; use fewer --pages"
-            );
-            eprintln!(
-                "warning: server {server} has no room for the wardens' own seat, so its clients get one fewer; use fewer --pages"
-            );
-            geometry = Geometry { has_wardens_seat: true, ..tight };
-        }
+        let geometry = self.with_pages(pages, reference);
         for difference in
             reference.map_or(Vec::new(), |other| differences((server, geometry), other))
         {
@@ -95,7 +82,7 @@ impl Shape {
             |flag: Option<u64>, has| flag.is_some_and(|it| Duration::from_secs(it) != has);
         let flags = [
             ("--pages", differs(self.pages, own.pages)),
-            ("--seats", differs(self.seats, own.client_seats())),
+            ("--seats", differs(self.seats.map(|it| own.with_seats(it).seats), own.seats)),
             ("--batch", differs(self.batch.or(plain), own.batch)),
             ("--lanes", differs(self.lanes.or(plain), own.lanes)),
             (
@@ -121,15 +108,13 @@ impl Shape {
         Geometry {
             batch: self.batch.unwrap_or(base.batch),
             lanes: self.lanes.unwrap_or(base.lanes),
-            seats: self.seats.unwrap_or(shared.client_seats()),
             parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
             annexes: if self.parcel_slots.is_some() { 0 } else { base.annexes },
-            has_grown_groups: self.parcel_slots.is_none(),
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base
         }
-        .with_wardens_seat()
+        .with_seats(self.seats.unwrap_or(shared.client_seats()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelring::{Client, Options, Pool, admin};
+use keelring::{Client, Error, Options, ParcelError, Pool, admin};
 use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::{Layout, Slot, SlotState};
 
@@ -57,4 +57,33 @@ fn no_flipped_bit_in_the_parcel_table_puts_a_page_in_two_places() {
     }
     let client = Client::connect(pool, Options::default()).unwrap();
     kept.iter().for_each(|it| client.read_parcel(it, 0, &mut [0; 9]).unwrap());
+}
+
+#[test]
+fn a_parcel_with_a_garbled_word_is_corrupt_until_a_repair_restores_it() {
+    let cluster = fixture::governed(&PoolSpec { pages_per_server: 4096, ..spec(1) });
+    let pool = cluster.pool();
+    let layout = Layout::new(admin::geometry(pool, 0).unwrap(), 0);
+    let connect = || Client::connect(pool, Options::default()).unwrap();
+    let join = |client: &Client| client.join_group("job", Duration::from_secs(600)).unwrap();
+    let is_corrupt = |error| matches!(error, Error::Parcel(ParcelError::Corrupt { .. }));
+    let mut client = connect();
+    let parcel = join(&client).put(b"", &[7; 9]).unwrap();
+    let mut addresses = layout.direct_slots().map(|at| layout.slot(at));
+    let is_full = |at: &u64| Slot::from_word(word(pool, *at)).state == SlotState::Full;
+    let address = addresses.find(is_full).unwrap();
+
+    // These hit the tag, the state, both parts of the place, the parity and the count of uses.
+    for bit in [0, 14, 28, 29, 31, 32, 63] {
+        let sound = word(pool, address);
+        flip(pool, address, bit);
+        assert!(is_corrupt(client.read_parcel(&parcel, 0, &mut [0; 9]).unwrap_err()), "bit {bit}");
+        assert!(is_corrupt(join(&client).list().unwrap_err()), "bit {bit}");
+        client.close().unwrap();
+        succeeds(&cluster.pool_file(), "audit --repair");
+        assert_eq!(word(pool, address), sound, "bit {bit}");
+        client = connect();
+        client.read_parcel(&parcel, 0, &mut [0; 9]).unwrap();
+        assert_eq!(join(&client).list().unwrap().len(), 1);
+    }
 }

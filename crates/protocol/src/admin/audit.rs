@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 use keelring_verbs::WorkList;
 use serde::Serialize;
 
-use super::garbled::garbled_words;
 use crate::base::timing::TICK;
 use crate::client::parcels::read_places;
 use crate::connection::CHUNK;
-use crate::layout::{GroupState, LeaseWord, Part, SeatState, Slot, SlotState};
+use crate::layout::{GroupState, LeaseWord, Part, SeatState, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -53,10 +52,10 @@ pub struct Audit {
     /// The pages that the audit found in more than one place.
     #[serde(serialize_with = "summarise")]
     pub doubled: Vec<u32>,
-    /// Slots that should have a batch and fail their checksums, or whose words no client can have written.
+    /// Slots that should have a batch and fail their checksums, or whose words are garbled.
     #[serde(rename = "spoiled_slots")]
     pub corrupt_slots: Vec<u32>,
-    /// Seats whose ledgers cannot be read.
+    /// Seats whose ledgers cannot be read, or whose lease words are garbled.
     #[serde(rename = "damaged_seats")]
     pub corrupt_seats: Vec<u16>,
     /// Slots with a committed move that nobody will finish, because its generation is closed, and
@@ -114,7 +113,7 @@ pub(super) async fn audit_renewing(
         whereabouts,
     };
     let lease_words = conn.read_lease_words("audit").await?;
-    let (slots, words) = read_all_slots(conn, "audit", &mut renew_or_yield).await?;
+    let slots = read_all_slots(conn, "audit", &mut renew_or_yield).await?;
 
     let committed = count.ledgers(conn, &lease_words, &mut renew_or_yield).await?;
     let mut stocked = Vec::new();
@@ -140,8 +139,6 @@ pub(super) async fn audit_renewing(
     let (batches, parts) = stocked.split_at(stocked.partition_point(|at| at.slot < layout.slots()));
     count.batches(conn, batches, &mut renew_or_yield).await?;
     count.parts(conn, parts, &mut renew_or_yield).await?;
-    let garbled = garbled_words(conn, words, &mut renew_or_yield).await?;
-    count.audit.corrupt_slots.extend(garbled.into_iter().map(|(slot, _)| slot));
     let end = layout.annexed_slots(0..conn.read_extent("audit").await?.used(layout)).end;
     count.audit.orphaned_slots.extend(parts.iter().map(|at| at.slot).filter(|&slot| slot >= end));
 
@@ -156,28 +153,25 @@ pub(super) async fn audit_renewing(
     let ledgers = |lease_words: Vec<LeaseWord>| {
         lease_words.into_iter().map(|lease_word| (lease_word.generation, lease_word.log_tail))
     };
-    audit.quiet = read_all_slots(conn, "audit", &mut renew_or_yield).await?.0 == slots
+    audit.quiet = read_all_slots(conn, "audit", &mut renew_or_yield).await? == slots
         && ledgers(conn.read_lease_words("audit").await?).eq(ledgers(lease_words));
     Ok(audit)
 }
 
 /// Reads the slots of the ring and of the table, and each annexed slot that has ever been used.
-/// Also gives the words of the former as they were read.
 pub(super) async fn read_all_slots(
     conn: &Connection,
     step: &'static str,
     renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
-) -> Result<(Vec<SlotRef>, Vec<u64>), Fault> {
-    let words = conn.read_words(step, conn.layout.slot(0), conn.layout.all_slots()).await?;
-    let slot_ref = |(slot, &word)| SlotRef { slot, word: Slot::from_word(word) };
-    let mut slots = Vec::from_iter((0..).zip(&words).map(slot_ref));
+) -> Result<Vec<SlotRef>, Fault> {
+    let mut slots = conn.read_slots(step, 0..conn.layout.all_slots()).await?;
     if let annexes @ 1.. = conn.layout.geometry.annexes
         && conn.groups_used() > 0
     {
         renew_or_yield().await?;
         slots.extend(conn.read_annexes(step, annexes, |word| word.word() != 0).await?.slots);
     }
-    Ok((slots, words))
+    Ok(slots)
 }
 
 struct Count<'a> {
@@ -210,8 +204,7 @@ impl Count<'_> {
                 renew_or_yield().await?;
             }
             let read = Recovered::rebuild(layout, log_tail, contents, &mut *renew_or_yield).await?;
-            // Nobody reclaims a seat that is not leased. Only a flipped bit gives one a ledger.
-            let Some(mut read) = read.filter(|_| lease_word.state.is_leased()) else {
+            let Some(mut read) = read.filter(|_| lease_word.state != SeatState::Corrupt) else {
                 self.audit.corrupt_seats.push(seat);
                 continue;
             };

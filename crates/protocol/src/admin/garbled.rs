@@ -1,57 +1,56 @@
-//! Slot words that no client can have written.
+//! Mending the words that fail their parity checks, while no client is using the server.
 //!
-//! A flipped bit can leave an EMPTY or FULL word with a piece of an owner tag. No claim expects such a word, so its
-//! slot stays out of use. In the word that marks an annex, it hides all the annex's parts.
+//! | A garbled word of | becomes |
+//! |---|---|
+//! | an annex's host | its mark again |
+//! | a sealed part | FULL again, under the stamp that the part's checksum confirms |
+//! | any other slot | EMPTY |
+//! | a segment | free |
+//!
+//! Each is one CAS, so a crash leaves the others to the next repair. A garbled lease word reads as that of a corrupt
+//! seat, and is repaired as one.
 
-use crate::connection::{CHUNK, CasOp};
-use crate::layout::{ANNEX_LEN, Layout, Part, Slot, SlotState};
+use crate::connection::CasOp;
+use crate::layout::{Layout, Slot, SlotState, is_garbled};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, planted};
 
-/// Finds those among the `words` of the ring and the table, and in the annexes. Gives each one's slot, and the CAS that mends it.
-pub(super) async fn garbled_words(
+/// The CAS that mends a garbled slot, and whether that may discard a part. `missing` are the pages that are in no
+/// other place, in rising order.
+pub(super) async fn mend_slot(
     conn: &Connection,
-    words: Vec<u64>,
-    renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
-) -> Result<Vec<(u32, CasOp)>, Fault> {
-    let (layout, mut found) = (&conn.layout, Vec::new());
-    let mut expect = |slot: u32, from: u64, to: u64| {
-        let mend = CasOp { step: "repair", address: layout.slot(slot), from, to };
-        found.extend((from != to).then_some((slot, mend)));
-    };
-    let used = conn.read_extent("audit").await?.used(layout);
-    let (hosts, mut marked) = (layout.host(0)..layout.host(layout.geometry.annexes), Vec::new());
-    for (slot, word) in (0..).zip(words) {
-        let plain = Slot::from_word(word);
-        let mark = Layout::marked(Slot { state: SlotState::Empty, ..plain }.word());
-        let may_be_marked = (word ^ mark).is_power_of_two() && slot < hosts.start + used;
-        if hosts.contains(&slot) && Layout::is_marked(word) {
-            marked.push(slot - hosts.start);
-        } else if hosts.contains(&slot)
-            && may_be_marked
-            && has_parts(conn, slot - hosts.start).await?
+    at: SlotRef,
+    missing: &[u32],
+) -> Result<(CasOp, bool), Fault> {
+    let (layout, address) = (&conn.layout, conn.layout.slot(at.slot));
+    let from = conn.read_words("repair", address, 1).await?[0];
+    let mend = |to| CasOp { step: "repair", address, from, to };
+    let empty = |stamp| mend(Slot { state: SlotState::Empty, stamp }.word());
+    if at.slot < layout.slots() {
+        // The flip may have hit the stamp, and no giver has had a later one than the tail's.
+        let lane = at.slot / layout.lane_len;
+        return Ok((empty(layout.locate(lane, conn.lanes()[lane as usize].tail).1), false));
+    } else if Layout::is_marked(from) {
+        return Ok((mend(Layout::MARK), false));
+    }
+    let originals =
+        (0..u64::BITS).map(|bit| SlotRef { word: Slot::from_word(from ^ 1 << bit), ..at });
+    let sealed = Vec::from_iter(originals.clone().filter(|it| it.word.state == SlotState::Full));
+    for (original, part) in sealed.iter().zip(conn.read_parts("repair", &sealed).await?) {
+        let is_missing = |page: &u32| missing.binary_search(page).is_ok();
+        if part.is_some_and(|it| it.pages.iter().all(is_missing))
+            && !planted!("garbled-part-is-discarded")
         {
-            expect(slot, word, mark);
-            renew_or_yield().await?;
-        } else {
-            expect(slot, word, plain.word());
+            return Ok((mend(original.word.word()), false));
         }
     }
-    let batch = |annex: u32| annex as usize / (CHUNK / Part::LEN);
-    marked.retain(|&annex| annex < used);
-    for annexes in marked.chunk_by(|&one, &next| next == one + 1 && batch(one) == batch(next)) {
-        let slots = layout.annexed_slots(annexes[0]..annexes[annexes.len() - 1] + 1);
-        let words = conn.read_words("audit", layout.slot(slots.start), slots.len() as u32).await?;
-        slots.zip(words).for_each(|(slot, word)| expect(slot, word, Slot::from_word(word).word()));
-        renew_or_yield().await?;
-    }
-    Ok(found)
+    Ok((empty(at.word.stamp), originals.clone().all(|it| it.word.state != SlotState::Empty)))
 }
 
-/// Whether an annex that is not marked has a part all the same. Bytes of anything else fail the checksums.
-async fn has_parts(conn: &Connection, annex: u32) -> Result<bool, Fault> {
-    let first = conn.layout.annexed_slots(annex..annex + 1).start;
-    let mut slots: Vec<SlotRef> = conn.read_slots("audit", first..first + ANNEX_LEN).await?;
-    slots.retain(|at| at.word.state == SlotState::Full);
-    Ok(!slots.is_empty() && conn.read_parts("audit", &slots).await?.iter().any(Option::is_some))
+/// Frees the segments whose owner words are garbled. No ledger that can be read lies in one.
+pub(super) async fn free_segments(conn: &Connection) -> Result<(), Fault> {
+    let owners = conn.read_words("repair", conn.layout.owner(0), conn.layout.segments).await?;
+    let free = |(at, from)| CasOp { step: "repair", address: conn.layout.owner(at), from, to: 0 };
+    let garbled = (0..).zip(owners).filter(|&(_, word)| is_garbled(word));
+    conn.cas_all(&Vec::from_iter(garbled.map(free))).await.map(drop)
 }

@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::client::parcels::{Place, read_labels, read_places};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, LeaseWord, OwnerTag,
-    Part, SeatState, ServerState, Slot, SlotState,
+    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, LeaseWord, LevelWord,
+    OwnerTag, Part, SeatState, ServerState, Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -32,7 +32,7 @@ pub struct Snapshot {
     pub parcel_slots: u32,
     /// Slots of the parcel table that are not empty.
     pub parcel_slots_used: u32,
-    /// The most groups that can have parts on the server, the wardens' own included.
+    /// Clients can seal into no further group once the server has so many. Repairs and drains can add more.
     pub groups_max: u32,
     /// Slots that a closed generation left tagged.
     #[serde(rename = "slots_set_aside")]
@@ -86,6 +86,8 @@ pub struct SeatSnapshot {
     pub name: String,
     /// The id that tells the seat's client from others of the same name.
     pub id: ClientId,
+    /// The highest level of the region's format that the seat's client understands, unless it has yet to say.
+    pub level: Option<u8>,
     /// The pages that the seat holds.
     pub held: u64,
     /// The pages that the seat's holder has taken from the ring.
@@ -132,7 +134,7 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
         sealed,
         parcel_slots,
         parcel_slots_used: table.len() as u32,
-        groups_max: layout.groups,
+        groups_max: layout.client_groups,
         slots_quarantined: slots.filter_map(Slot::owner_tag).filter(closed).count() as u32,
         segments: layout.segments,
         segments_used: owners.count() as u32,
@@ -164,6 +166,8 @@ async fn seats(conn: &Connection, lease_words: &[LeaseWord]) -> Result<Vec<SeatS
         .rposition(|lease_word| lease_word.state != SeatState::Free)
         .map_or(0, |i| i + 1);
     let infos = conn.read_client_infos("survey", in_use).await?;
+    let holders = conn.read_holders("survey", in_use).await?;
+    let levels = conn.read_words("survey", conn.layout.level(0), in_use as u32).await?;
 
     let mut seats = Vec::new();
     for ((seat, lease_word), info) in (0..).zip(lease_words).zip(infos) {
@@ -179,6 +183,7 @@ async fn seats(conn: &Connection, lease_words: &[LeaseWord]) -> Result<Vec<SeatS
                 heartbeat,
                 name,
                 id,
+                level: LevelWord(levels[usize::from(seat)]).level_of(holders[usize::from(seat)]),
                 held,
                 took,
                 gave,

@@ -1,11 +1,9 @@
 //! What a session has last seen of its server's ring.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeMap;
 
 use super::Connection;
 use crate::Instant;
-use crate::layout::{SequenceWord, Slot};
 
 /// A lane's counters, as last seen. They only say where to look, and safety never depends on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,32 +19,6 @@ impl Lane {
     }
 }
 
-/// A take that looked closed, while a running client may have made it.
-pub(crate) struct Doubt {
-    word: Slot,
-    pub since: Instant,
-    /// The sequence numbers that those clients' seats had at first.
-    pub sequences: BTreeMap<u16, SequenceWord>,
-}
-
-/// The latest of each slot.
-#[derive(Default)]
-pub(crate) struct Doubts(BTreeMap<u32, Doubt>);
-
-impl Doubts {
-    /// The doubt about this word, which begins `now` if it is new.
-    pub fn of(&mut self, slot: u32, word: Slot, now: Instant) -> &mut Doubt {
-        if self.0.get(&slot).is_some_and(|doubt| doubt.word != word) {
-            self.forget(slot);
-        }
-        self.0.entry(slot).or_insert(Doubt { word, since: now, sequences: BTreeMap::new() })
-    }
-
-    pub fn forget(&mut self, slot: u32) {
-        self.0.remove(&slot);
-    }
-}
-
 pub(crate) struct SeenRing {
     lanes: RefCell<Vec<Lane>>,
     /// The words of the wait list, as last read.
@@ -55,7 +27,6 @@ pub(crate) struct SeenRing {
     pub given_at: Cell<Option<Instant>>,
     /// Whether this client has taken a batch since it last told the wait list of its distance.
     pub has_had_turn: Cell<bool>,
-    pub doubts: RefCell<Doubts>,
 }
 
 impl SeenRing {
@@ -65,7 +36,6 @@ impl SeenRing {
             wait_list: Cell::default(),
             given_at: Cell::new(None),
             has_had_turn: Cell::new(false),
-            doubts: RefCell::default(),
         }
     }
 

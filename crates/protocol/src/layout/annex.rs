@@ -13,9 +13,6 @@ use super::{Layout, Part, Slot, SlotState};
 
 const _: () = assert!(8 * ANNEX_LEN as usize == Part::LEN);
 
-/// The low half of the word of a slot whose body has an annex's words. That reads as EMPTY, and no claim expects it.
-const MARK: u32 = 1;
-
 /// A pointer has a page in its low bits, and the high bits of the part's nonce.
 const PAGE_MASK: u64 = (1 << 29) - 1;
 
@@ -73,14 +70,12 @@ impl Layout {
         self.direct_slots().end + annex
     }
 
-    /// Whether a [host](Self::host) with this word has its annex. Only a format takes that away.
-    pub(crate) fn is_marked(word: u64) -> bool {
-        word as u32 == MARK || crate::planted!("old-part-passes-for-an-annex")
-    }
+    /// The word of a host that has its annex. That reads as EMPTY, and no claim expects it. Only a format takes it away.
+    pub(crate) const MARK: u64 = Slot::GIVEN | 0xf8;
 
-    /// What the word of an empty host becomes when it gets its annex.
-    pub(crate) fn marked(word: u64) -> u64 {
-        word | u64::from(MARK)
+    /// Whether a [host](Self::host) with this word has its annex. A flipped bit hides none.
+    pub(crate) fn is_marked(word: u64) -> bool {
+        (word ^ Layout::MARK).count_ones() <= 1 || crate::planted!("old-part-passes-for-an-annex")
     }
 
     /// Marks the annexes among the `words` that a format gives all slots, and lists the addresses of the
@@ -90,7 +85,7 @@ impl Layout {
         for host in self.host(0)..self.host(self.geometry.annexes) {
             let is_empty = |slot| Slot::from_word(words[slot as usize]).state == SlotState::Empty;
             if is_empty(host) && is_empty(host + self.geometry.annexes) {
-                words[host as usize] = Layout::marked(words[host as usize]);
+                words[host as usize] = Layout::MARK;
                 bodies.push(self.part(host));
             }
         }
@@ -148,7 +143,7 @@ mod tests {
         assert_eq!(layout.pointer(slots.start), Some(layout.slot(slots.end - 1) + 8));
         assert_eq!(layout.pointer(slots.end - 1), Some(layout.part(end) - 8));
 
-        let full = Slot { state: SlotState::Full, stamp: Stamp(9) }.word();
+        let full = Slot { state: SlotState::Full, stamp: Stamp::new(9) }.word();
         let mut words = vec![0; end as usize];
         (words[end as usize - 6], words[end as usize - 1]) = (full, full);
         assert_eq!(layout.mark_annexes(&mut words), [layout.part(end - 5)]);

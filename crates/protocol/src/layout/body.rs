@@ -68,15 +68,15 @@ mod tests {
     #[test]
     fn a_body_is_valid_only_whole_and_in_its_own_place() {
         let layout = Layout::new(Geometry::new(4096), 7);
-        let body = layout.encode_body(3, Stamp(9), &[5, 4095, 0]);
-        assert_eq!(layout.decode_body(3, Stamp(9), &body), Some(vec![5, 4095, 0]));
-        assert_eq!(layout.decode_body(4, Stamp(9), &body), None);
-        assert_eq!(layout.decode_body(3, Stamp(10), &body), None);
-        assert_eq!(Layout::new(layout.geometry, 8).decode_body(3, Stamp(9), &body), None);
+        let body = layout.encode_body(3, Stamp::new(9), &[5, 4095, 0]);
+        assert_eq!(layout.decode_body(3, Stamp::new(9), &body), Some(vec![5, 4095, 0]));
+        assert_eq!(layout.decode_body(4, Stamp::new(9), &body), None);
+        assert_eq!(layout.decode_body(3, Stamp::new(10), &body), None);
+        assert_eq!(Layout::new(layout.geometry, 8).decode_body(3, Stamp::new(9), &body), None);
         for bit in 0..8 * body.len() {
             let mut flipped = body.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(layout.decode_body(3, Stamp(9), &flipped), None);
+            assert_eq!(layout.decode_body(3, Stamp::new(9), &flipped), None);
         }
     }
 }

@@ -45,18 +45,7 @@ impl HolderWord {
 
     /// Whether this word names the client before the joiner that has written `lease`.
     pub fn is_inherited(self, lease: LeaseWord) -> bool {
-        lease.may_be_new() && !self.joined_with(lease.generation)
-    }
-
-    /// Whether this word's client joined with this generation.
-    pub(crate) fn joined_with(self, generation: u16) -> bool {
-        (self.0 as u16 ^ generation) & 0xfff == 0
-    }
-
-    /// Whether this word's client, whose seat has `lease` now, had joined by an earlier generation.
-    pub(crate) fn has_had(self, generation: u16, lease: LeaseWord) -> bool {
-        let resumes = lease.generation.wrapping_sub(self.0 as u16) & 0xfff;
-        lease.generation.wrapping_sub(generation) <= resumes && !self.is_inherited(lease)
+        lease.may_be_new() && (self.0 as u16 ^ lease.generation) & 0xfff != 0
     }
 
     /// The lease of a seat that has this word and `lease`. A joiner that has yet to set this word has the pool's.
@@ -80,6 +69,26 @@ impl HolderWord {
     /// Whether this client wrote the word.
     pub fn names(self, id: ClientId) -> bool {
         self.client() == HolderWord::new(id, 0).client()
+    }
+}
+
+/// The highest level of the region's format that a seat's client understands, in bits 63..56. The other bits repeat
+/// those of that client's [`HolderWord`], so the word says nothing about the seat's next client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LevelWord(pub u64);
+
+impl LevelWord {
+    /// The highest level that this build understands.
+    pub const HIGHEST: u8 = 13;
+
+    /// The word of a joiner of this build.
+    pub fn new(holder: HolderWord) -> LevelWord {
+        LevelWord(u64::from(Self::HIGHEST) << 56 | holder.0 << 8 >> 8)
+    }
+
+    /// The level of the client with this holder word, unless that has yet to show it.
+    pub fn level_of(self, holder: HolderWord) -> Option<u8> {
+        (self.0 << 8 == holder.0 << 8).then_some((self.0 >> 56) as u8).filter(|&level| level != 0)
     }
 }
 

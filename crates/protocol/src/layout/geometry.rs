@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ByteReader, Layout, put_ids};
+use super::{ByteReader, Frame, Layout, put_ids};
 use crate::base::timing::{DEFAULT_LEASE, LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
@@ -25,33 +25,29 @@ pub struct Geometry {
     pub batch: u32,
     /// The number of lanes. Each lane is an independent ring with a head and a tail.
     pub lanes: u32,
-    /// The most clients, counting dead ones that are still in quarantine, and the wardens' seat if there is one.
+    /// The most clients, counting dead ones that are still in quarantine, and one more. That last seat is kept for
+    /// the wardens, so that they can always move parcels and restore copies.
     pub seats: u32,
-    /// Whether the last seat is kept for the wardens, so that they can always move parcels and restore copies.
-    #[serde(default)]
-    pub has_wardens_seat: bool,
-    /// Whether a server holds one group for every four slots of its grown table. An upgraded one counts the ungrown table.
-    #[serde(default)]
-    pub has_grown_groups: bool,
     /// The size in bytes of a segment, which is the unit in which ledger space is claimed.
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each 512 KiB or part of that, on each server.
     pub parcel_slots: u32,
     /// How far the parcel table can grow. An annex takes the place of two slots, and has 160 slots
     /// whose parts each need one more page.
-    #[serde(default)]
     pub annexes: u32,
     /// How long a client keeps its pages when it neither renews nor pleads, and is not known to have ended.
     pub lease: Duration,
     /// For how long memory is left unused while a fenced client's WRITE could still hit it.
     pub quarantine: Duration,
+    /// What the server keeps of its layout from before an upgrade, if it has had one.
+    pub frame: Option<Frame>,
 }
 
 impl Geometry {
     /// The most pages on one server: 2 TiB.
     pub const PAGES_MAX: u32 = 1 << 29;
-    /// The most seats on one server.
-    pub const SEATS_MAX: u32 = 1 << 14;
+    /// The most seats on one server, the wardens' included.
+    pub const SEATS_MAX: u32 = (1 << 14) - 1;
 
     /// The default geometry. A small server gets smaller batches, so that it still has many
     /// batches.
@@ -60,15 +56,14 @@ impl Geometry {
             pages,
             batch: (pages / 256).clamp(1, 1024),
             lanes: 8,
-            seats: 4096,
-            has_wardens_seat: false,
-            has_grown_groups: false,
+            seats: 4096 + 1,
             segment_len: 8192,
             // A slot for each MiB, and many for small parcels. Annexes supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
             annexes: 0,
             lease: DEFAULT_LEASE,
             quarantine: QUARANTINE,
+            frame: None,
         }
         .with_usual_annexes()
     }
@@ -88,20 +83,15 @@ impl Geometry {
         Geometry { lanes, ..self }
     }
 
-    /// This geometry with another number of seats for clients.
+    /// This geometry with another number of seats for clients. That can be up to 16,384, but clients get at most 16,382.
     pub fn with_seats(self, seats: u32) -> Geometry {
-        Geometry { seats: seats.saturating_add(self.has_wardens_seat.into()), ..self }
-    }
-
-    /// This geometry with a further seat that only the wardens take, unless it has the most seats already.
-    pub fn with_wardens_seat(self) -> Geometry {
-        let seats = self.client_seats();
-        Geometry { has_wardens_seat: seats < Self::SEATS_MAX, ..self }.with_seats(seats)
+        let most = if seats <= 1 << 14 { Self::SEATS_MAX } else { u32::MAX };
+        Geometry { seats: seats.saturating_add(1).min(most), ..self }
     }
 
     /// How many of the seats clients can take.
     pub fn client_seats(&self) -> u32 {
-        self.seats.saturating_sub(self.has_wardens_seat.into())
+        self.seats.saturating_sub(1)
     }
 
     /// This geometry with a parcel table of a fixed size.
@@ -137,8 +127,7 @@ impl Geometry {
             ("pages", self.pages, 1, Self::PAGES_MAX),
             ("batch", self.batch, 1, 4096),
             ("lanes", self.lanes, 1, 64),
-            ("seats", self.client_seats(), 1, Self::SEATS_MAX),
-            ("seats with the wardens'", self.seats, 1, Self::SEATS_MAX),
+            ("seats", self.client_seats(), 1, Self::SEATS_MAX - 1),
             ("segment length", self.segment_len, 256, 1 << 16),
             ("parcel slots", self.parcel_slots, 0, 1 << 24),
             ("annexes", self.annexes, 0, ANNEXES_MAX.min(self.parcel_slots.saturating_sub(1) / 2)),
@@ -153,7 +142,10 @@ impl Geometry {
         if !self.segment_len.is_power_of_two() {
             return Err(format!("segment length is {}; choose a power of two", self.segment_len));
         }
-        Ok(())
+        match self.frame.is_some_and(|frame| Layout::within(*self, frame).is_none()) {
+            true => Err("the layout from before the upgrade has no room for this geometry".into()),
+            false => Ok(()),
+        }
     }
 
     /// Appends the geometry to a header.
@@ -161,7 +153,9 @@ impl Geometry {
         let [lease, quarantine] = [self.lease, self.quarantine].map(|it| it.as_millis() as u32);
         put_ids(out, &[self.pages, self.batch, self.lanes, self.seats, self.segment_len]);
         put_ids(out, &[self.parcel_slots, self.annexes, lease, quarantine]);
-        put_ids(out, &[self.has_wardens_seat, self.has_grown_groups]);
+        let Frame { slots, client_groups, parts, pages } = self.frame.unwrap_or_default();
+        put_ids(out, &[slots, client_groups]);
+        out.extend([parts, pages].map(u64::to_le_bytes).as_flattened());
     }
 
     /// Reads what [`encode`](Self::encode) has written. The result has yet to be [checked](Self::check).
@@ -176,8 +170,13 @@ impl Geometry {
             annexes: reader.u32()?,
             lease: Duration::from_millis(reader.u32()?.into()),
             quarantine: Duration::from_millis(reader.u32()?.into()),
-            has_wardens_seat: reader.u32()? != 0,
-            has_grown_groups: reader.u32()? != 0,
+            frame: Some(Frame {
+                slots: reader.u32()?,
+                client_groups: reader.u32()?,
+                parts: reader.u64()?,
+                pages: reader.u64()?,
+            })
+            .filter(|frame| *frame != Frame::default()),
         })
     }
 
@@ -196,7 +195,7 @@ impl Geometry {
     pub fn at_most(pages: u32, region_len: u64) -> Geometry {
         let small = |pages: u32| {
             let usual = Geometry::new(pages);
-            Geometry { seats: (pages / 256).clamp(16, usual.seats), ..usual }
+            usual.with_seats((pages / 256).clamp(16, usual.client_seats()))
         };
         match Geometry::new(pages) {
             usual if usual.region_len() <= region_len => usual,

@@ -16,9 +16,9 @@ pub struct Link {
 }
 
 impl Link {
-    /// The word that the slot has for as long as the part is sealed.
+    /// The slot for as long as the part is sealed. Its packed word may differ, by the [place](Stamp::group).
     pub fn sealed(self) -> Slot {
-        Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
+        Slot { state: SlotState::Full, stamp: Stamp::new(self.stamp) }
     }
 
     pub(super) fn encode(self, out: &mut Vec<u8>, is_wide: bool) {

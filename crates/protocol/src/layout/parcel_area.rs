@@ -36,7 +36,7 @@ impl Layout {
         self.group_word(place) + 8
     }
 
-    /// The address of a share's label.
+    /// The address of a share's label, if its place is one of those that are `labelled`.
     pub fn group_label(&self, place: u16) -> u64 {
         self.labels + Label::LEN as u64 * u64::from(place)
     }

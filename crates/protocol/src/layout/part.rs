@@ -20,7 +20,7 @@
 use std::ops::Range;
 
 use super::name::{Link, Name, Spot, read_server};
-use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Stamp, checksum, put_ids};
+use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Slot, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
 const ORIGIN_LEN: usize = 26;
@@ -48,17 +48,36 @@ const ABANDONED: u32 = 0x5a3c_96e1;
 const NAMED: u32 = 0xc369_2d87;
 
 impl Stamp {
-    /// The most groups that stamps can tell apart.
-    pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
+    /// The most places that stamps can tell apart. Two numbers stay unused, so that counting places overflows no `u16`.
+    pub(super) const PLACES_MAX: u32 = (4 << ENTRY_BITS) - 2;
 
     /// The stamp under which a table slot that has this stamp takes a part of a group.
     pub(crate) fn next_for_group(self, place: u16) -> Stamp {
-        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(place))
+        let low = u32::from(place) % (1 << ENTRY_BITS);
+        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | low, (place >> ENTRY_BITS) as u8)
     }
 
-    /// The place of the share that a table slot with this stamp was last claimed for.
+    /// The place of the share that a table slot with this stamp was last claimed for. The stamp must come from the
+    /// slot's word, and not from a link.
     pub fn group(self) -> u16 {
-        (self.0 % Stamp::GROUPS_MAX) as u16
+        u16::from(self.1) << ENTRY_BITS | (self.0 % (1 << ENTRY_BITS)) as u16
+    }
+}
+
+impl Slot {
+    /// Whether this slot of the table has a place's stamp, or may have had it before it was garbled.
+    pub fn may_be_in(self, place: u16) -> bool {
+        (self.stamp.group() ^ place).count_ones() <= self.is_garbled().into()
+    }
+}
+
+impl Link {
+    /// So many places are named in full by a link.
+    pub(crate) const PLACES: u32 = 1 << ENTRY_BITS;
+
+    /// The places that the part can be in.
+    pub(crate) fn places(self) -> impl Iterator<Item = u16> {
+        (0..4).map(move |high| Stamp(self.stamp, high).group())
     }
 }
 
@@ -441,10 +460,10 @@ mod tests {
         for page in [4095, 4096, u32::MAX - 1] {
             let mut part = Part::new(1, 2, &[]);
             assert!(part.push(0, 5) && part.push(1, page) && part.push(2, 0));
-            let body = layout.encode_part(3, Stamp(9), &part);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body).is_some(), page < 4096);
-            let body = layout.encode_body(3, Stamp(9), &[5, page, 0]);
-            assert_eq!(layout.decode_body(3, Stamp(9), &body).is_some(), page < 4096);
+            let body = layout.encode_part(3, Stamp::new(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body).is_some(), page < 4096);
+            let body = layout.encode_body(3, Stamp::new(9), &[5, page, 0]);
+            assert_eq!(layout.decode_body(3, Stamp::new(9), &body).is_some(), page < 4096);
         }
     }
 
@@ -461,12 +480,12 @@ mod tests {
         let (own, twin) = (root.head().name(first), root.head().twin().unwrap());
         let [guest, mended] = [Part::as_guest, Part::as_twin].map(|it| it(&root, first, vec![]));
         for (part, names) in [(guest.unwrap(), (own, twin)), (mended.unwrap(), (twin, own))] {
-            let mut body = layout.encode_part(3, Stamp(9), &part);
+            let mut body = layout.encode_part(3, Stamp::new(9), &part);
             let head = Head::decode(&body[..Head::LEN]);
             assert_eq!((head.name(far), head.twin().unwrap()), names);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), Some(part));
             body[TWIN_WORD.start] ^= 1;
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), None);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), None);
         }
     }
 
@@ -485,14 +504,14 @@ mod tests {
             assert!(count > 80 || !links.is_empty());
             assert!(part.placed_pages().eq((0..count as u32).map(|at| (at * stride, 4095 - at))));
 
-            let body = layout.encode_part(3, Stamp(9), &part);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
-            assert_eq!(layout.decode_part(4, Stamp(9), &body), None);
-            assert_eq!(layout.decode_part(3, Stamp(10), &body), None);
+            let body = layout.encode_part(3, Stamp::new(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), Some(part));
+            assert_eq!(layout.decode_part(4, Stamp::new(9), &body), None);
+            assert_eq!(layout.decode_part(3, Stamp::new(10), &body), None);
             for bit in 0..8 * body.len() {
                 let mut flipped = body.clone();
                 flipped[bit / 8] ^= 1 << (bit % 8);
-                assert_eq!(layout.decode_part(3, Stamp(9), &flipped), None);
+                assert_eq!(layout.decode_part(3, Stamp::new(9), &flipped), None);
             }
         }
     }

@@ -32,9 +32,21 @@ impl Layout {
         self.sequence(seat) + 8 * u64::from(self.geometry.seats)
     }
 
+    /// The address of a seat's [`LevelWord`](super::LevelWord).
+    pub fn level(&self, seat: u16) -> u64 {
+        self.holder(seat) + 8 * u64::from(self.geometry.seats)
+    }
+
+    /// The address of a seat's word that a format zeroes, and that nothing uses yet.
+    pub fn spare_word(&self, seat: u16) -> u64 {
+        self.spare_words + 8 * u64::from(seat)
+    }
+
     /// The address of a seat's client info.
     pub fn client_info(&self, seat: u16) -> u64 {
-        self.client_infos + ClientInfo::LEN as u64 * u64::from(seat)
+        self.level(0)
+            + 8 * u64::from(self.geometry.seats)
+            + ClientInfo::LEN as u64 * u64::from(seat)
     }
 
     /// The address of a seat's write serials.

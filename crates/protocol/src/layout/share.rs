@@ -67,8 +67,6 @@ pub struct ShareWord {
     pub is_damaged: bool,
     refuses_singles: bool,
     takes_pairs: bool,
-    /// Bit 58 means nothing, but earlier wardens set it, so a CAS must expect it.
-    spare: bool,
     /// Rises with each change, so that a deposed leader's late CAS finds no word twice.
     life: u8,
     /// The group that has the place, or that had it last.
@@ -80,7 +78,7 @@ impl ShareWord {
     pub fn word(self) -> u64 {
         let flags = (self.state as u64) << 62 | u64::from(self.is_damaged) << 61;
         let kinds = u64::from(self.refuses_singles) << 60 | u64::from(self.takes_pairs) << 59;
-        let life = u64::from(self.spare) << 58 | u64::from(self.life) << 48;
+        let life = u64::from(self.life) << 48;
         flags | kinds | life | self.group.0 & GroupId::MASK
     }
 
@@ -92,7 +90,6 @@ impl ShareWord {
             is_damaged: word >> 61 & 1 == 1,
             refuses_singles: word >> 60 & 1 == 1,
             takes_pairs: word >> 59 & 1 == 1,
-            spare: word >> 58 & 1 == 1,
             life: (word >> 48) as u8,
             group: GroupId(word & GroupId::MASK),
         }
@@ -148,11 +145,8 @@ pub struct Label {
 }
 
 impl Label {
-    /// The bytes that a label has room for.
-    pub(crate) const LEN: usize = 272;
-
-    /// The bytes of those that it uses.
-    pub(crate) const USED_LEN: usize = 16 + 2 * NAME_LEN_MAX;
+    /// The bytes of a label.
+    pub(crate) const LEN: usize = 16 + 2 * NAME_LEN_MAX;
 }
 
 impl Layout {
@@ -208,7 +202,7 @@ mod tests {
         let (layout, keep) = (Layout::new(Geometry::new(64), 7), Duration::from_secs(7 * 86_400));
         let label = Label { name: "shuffle".into(), owner: "red-1".into(), keep, born: 9 };
         let bytes = layout.encode_label(GroupId(2), &label);
-        assert_eq!(bytes.len(), Label::USED_LEN);
+        assert_eq!(bytes.len(), Label::LEN);
         assert_eq!(layout.decode_label(GroupId(2), &bytes), Some(label));
         assert_eq!(layout.decode_label(GroupId(3), &bytes), None);
     }

@@ -6,12 +6,11 @@
 //! | field | bits | wraps after | why that does no harm |
 //! |-------|------|-------------|-----------------------|
 //! | stamp | 32 | 2,000 years of a full-size ring at peak | no giver stalls for half of that |
-//! | generation | 16 | 65,536 resumes and reclaims of a seat, or about 500 joins | it is never ordered; see below |
+//! | generation | 14 | 16,384 resumes and reclaims of a seat, or about 250 joins | it is never ordered; see below |
 //! | heartbeat | 15 | 32,768 renewals and commits | a failure detector forgets old observations |
-//! | sequence number | 56 | 1,100 years of a NIC's atomics | |
-//! | head, tail | 64 | 290,000 years of a NIC's atomics | |
+//! | sequence number, head, tail | 64 | 290,000 years of a NIC's atomics | |
 //!
-//! No word has a checksum. `journal/750-a-flipped-bit-gives-no-page-twice.md` lists what guards each.
+//! Slot, lease and owner words have a [parity bit](super::parity).
 //!
 //! A holder that comes back learns from the seat's sequence number whether the lease word could
 //! have wrapped meanwhile. If so, the holder trusts neither its lease word nor its owner tags. The
@@ -22,21 +21,38 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::Layout;
+use super::parity::{is_garbled, with_parity};
 use crate::base::timing::HEARTBEAT_STEP;
+use crate::planted;
 
 /// The lap in which a slot was last filled, or for which it was closed. A slot's stamp only rises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stamp(pub u32);
+///
+/// A stamp of the parcel table also names a [place](Self::group). The second field has the two highest bits of that.
+/// Only the slot's word stores them, so they do not tell stamps apart, and a [link](super::Link) lacks them.
+#[derive(Clone, Copy, Debug, Eq)]
+pub struct Stamp(pub u32, pub(super) u8);
+
+impl PartialEq for Stamp {
+    fn eq(&self, other: &Stamp) -> bool {
+        self.0 == other.0
+    }
+}
 
 impl Stamp {
+    /// The stamp with this number.
+    pub const fn new(number: u32) -> Stamp {
+        Stamp(number, 0)
+    }
+
     /// The stamp of a lap.
     pub fn of_lap(lap: u64) -> Stamp {
-        Stamp((lap as u32).wrapping_sub(2))
+        Stamp::new((lap as u32).wrapping_sub(2))
     }
 
     /// The stamp of the lap before.
     pub fn previous(self) -> Stamp {
-        Stamp(self.0.wrapping_sub(1))
+        Stamp::new(self.0.wrapping_sub(1))
     }
 
     /// Whether this is an earlier lap than `other`.
@@ -55,22 +71,33 @@ pub struct OwnerTag {
 }
 
 impl OwnerTag {
+    /// The claimer of a garbled slot. No server has that seat, so nobody finishes or undoes the claim.
+    const NOBODY: OwnerTag = OwnerTag { seat: 0x3fff, generation: 1 };
+
+    /// One more than the seat in bits 27..14, and the generation in 13..0.
     fn bits(self) -> u64 {
-        u64::from(self.seat) << 16 | u64::from(self.generation)
+        ((u64::from(self.seat) + 1) & 0x3fff) << 14
+            | u64::from(self.generation % LeaseWord::GENERATIONS)
     }
 
-    fn from_bits(bits: u64) -> OwnerTag {
-        OwnerTag { seat: (bits >> 16) as u16 & 0x3fff, generation: bits as u16 }
+    fn from_bits(bits: u64) -> Option<OwnerTag> {
+        let seat = ((bits >> 14) as u16 & 0x3fff).checked_sub(1)?;
+        Some(OwnerTag { seat, generation: bits as u16 % LeaseWord::GENERATIONS })
+    }
+
+    /// How many generations later this tag is than an earlier one.
+    pub fn since(self, earlier: OwnerTag) -> u16 {
+        self.generation.wrapping_sub(earlier.generation) % LeaseWord::GENERATIONS
     }
 
     /// The owner word of a segment with this owner tag. The owner word of a free segment is zero.
     pub fn to_owner(self) -> u64 {
-        1 << 63 | self.bits()
+        with_parity(self.bits(), 63)
     }
 
-    /// The owner tag in an owner word, or `None` if the segment is free.
+    /// The owner tag in an owner word, or `None` if the segment is free or the word is garbled.
     pub fn from_owner(word: u64) -> Option<OwnerTag> {
-        (word != 0).then(|| OwnerTag::from_bits(word))
+        OwnerTag::from_bits(word).filter(|_| !is_garbled(word))
     }
 }
 
@@ -87,7 +114,10 @@ pub enum SlotState {
     Taking(OwnerTag),
 }
 
-/// A slot's word: the stamp in bits 63..32, the state in 31..30, and the owner tag in 29..0.
+/// A slot's word: the stamp in bits 63..32, the parity in 31, the place's highest bits in 30..29, and the state in 28..0.
+///
+/// A claim has its owner tag in bits 27..0, and bit 28 is set for a give. EMPTY is all zeros. FULL differs from that in
+/// many bits, and repeats the place's bits twice, so that a repair can tell what a garbled word was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
     /// Where the slot is in its cycle.
@@ -97,26 +127,39 @@ pub struct Slot {
 }
 
 impl Slot {
+    pub(super) const GIVEN: u64 = 1 << 28;
+
     /// The packed word.
     pub fn word(self) -> u64 {
-        let low = match self.state {
+        let Stamp(number, high) = self.stamp;
+        let state = match self.state {
             SlotState::Empty => 0,
-            SlotState::Filling(owner_tag) => 1 << 30 | owner_tag.bits(),
-            SlotState::Full => 2 << 30,
-            SlotState::Taking(owner_tag) => 3 << 30 | owner_tag.bits(),
+            SlotState::Filling(owner_tag) => Slot::GIVEN | owner_tag.bits(),
+            SlotState::Full => Slot::GIVEN | 0x3f00 | (u64::from(high) * 0b0101),
+            SlotState::Taking(owner_tag) => owner_tag.bits(),
         };
-        u64::from(self.stamp.0) << 32 | low
+        with_parity(u64::from(number) << 32 | u64::from(high) << 29 | state, 31)
     }
 
-    /// Unpacks a word.
+    /// Unpacks a word. One that no client can have written reads as a take that never ends.
     pub fn from_word(word: u64) -> Slot {
-        let state = match word >> 30 & 3 {
-            0 => SlotState::Empty,
-            1 => SlotState::Filling(OwnerTag::from_bits(word)),
-            2 => SlotState::Full,
-            _ => SlotState::Taking(OwnerTag::from_bits(word)),
+        let state = match (word & Slot::GIVEN != 0, OwnerTag::from_bits(word)) {
+            _ if word == Layout::MARK => return Slot::from_word(0),
+            (false, None) => SlotState::Empty,
+            (true, Some(owner_tag)) => SlotState::Filling(owner_tag),
+            (true, None) => SlotState::Full,
+            (false, Some(owner_tag)) => SlotState::Taking(owner_tag),
         };
-        Slot { state, stamp: Stamp((word >> 32) as u32) }
+        let slot = Slot { state, stamp: Stamp((word >> 32) as u32, (word >> 29) as u8 & 3) };
+        match slot.word() == word || planted!("slot-parity-is-unchecked") {
+            true => slot,
+            false => Slot { state: SlotState::Taking(OwnerTag::NOBODY), ..slot },
+        }
+    }
+
+    /// Whether no client can have written the word. The slot may then have a batch or a part, and any stamp.
+    pub fn is_garbled(self) -> bool {
+        self.state == SlotState::Taking(OwnerTag::NOBODY)
     }
 
     /// The owner tag of the slot's claimer, if the slot is claimed.
@@ -138,12 +181,11 @@ impl Slot {
     }
 
     /// Whether a client may replace this word of a ring's slot by `next`. This function lists every
-    /// transition. A stamp rises when a slot is claimed for filling, closed as a hole or discarded, and only then.
+    /// transition. A stamp rises when a slot is claimed for filling or closed as a hole, and only then.
     pub fn may_become(self, next: Slot) -> bool {
         use SlotState::*;
         match (self.state, next.state) {
             (Empty, Filling(_) | Empty) => self.stamp.is_before(next.stamp),
-            (Filling(_), Empty) if self.stamp.is_before(next.stamp) => true,
             (Full, Taking(_)) | (Filling(_) | Taking(_), Full | Empty) => self.stamp == next.stamp,
             (Taking(old), Taking(new)) => self.stamp == next.stamp && old.seat == new.seat,
             _ => false,
@@ -161,15 +203,14 @@ impl Slot {
     }
 }
 
-/// A seat's sequence number in bits 55..0, which says how often its holders have tried a CAS. Bits
-/// 63..56 mean nothing.
+/// A seat's sequence number, which says how often its holders have tried a CAS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SequenceWord(pub u64);
 
 impl SequenceWord {
     /// How far the sequence number is ahead of an earlier word's.
     pub fn since(self, earlier: SequenceWord) -> i64 {
-        (self.0.wrapping_sub(earlier.0) << 8) as i64 >> 8
+        self.0.wrapping_sub(earlier.0) as i64
     }
 
     /// This word, after an FAA.
@@ -199,7 +240,7 @@ pub enum SeatState {
     /// segments that carry the seat's owner tags.
     #[serde(rename = "resting")]
     Quarantined,
-    /// The seat's ledger cannot be read. Only a repair frees the seat.
+    /// The seat's ledger cannot be read, or its lease word is garbled. Only a repair frees the seat.
     #[serde(rename = "damaged")]
     Corrupt,
     /// An operator has ended the lease of the seat's client. The client may be using its pages
@@ -229,8 +270,8 @@ impl SeatState {
 /// heartbeat, and a commit makes `log_tail` name a new record. Whoever raises the generation makes
 /// every later renewal and commit of the old holder lose.
 ///
-/// The state is in bits 63..61, `has_spare` in 60, the generation in 59..44, `suspected` in 43,
-/// the heartbeat in 42..28, and `log_tail` in 27..0.
+/// The state is in bits 63..61, `has_spare` in 60, the parity in 59, the generation in 57..44, `suspected` in 43,
+/// the heartbeat in 42..28, and `log_tail` in 27..0. Bit 58 is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseWord {
     /// Where the seat is in its life.
@@ -255,17 +296,20 @@ impl LeaseWord {
     /// How many values the heartbeat has.
     pub const HEARTBEATS: u16 = 1 << 15;
 
+    /// How many values the generation has.
+    pub const GENERATIONS: u16 = 1 << 14;
+
     /// The longest silence that a heartbeat can tell.
     pub(crate) const SILENCE_MAX: Duration = HEARTBEAT_STEP.saturating_mul(1 << 14);
 
     /// The most generations that a joiner passes over.
-    pub const SKIP_MAX: u16 = 255;
+    pub const SKIP_MAX: u16 = 127;
 
     /// The lease word of a seat that was never used.
     pub const FORMATTED: LeaseWord = LeaseWord {
         state: SeatState::Free,
         has_spare: false,
-        generation: u16::MAX - 2,
+        generation: LeaseWord::GENERATIONS - 3,
         suspected: false,
         heartbeat: LeaseWord::HEARTBEATS - 4,
         log_tail: 0,
@@ -273,20 +317,26 @@ impl LeaseWord {
 
     /// The packed word.
     pub fn word(self) -> u64 {
-        (self.state as u64) << 61
+        let fields = (self.state as u64) << 61
             | u64::from(self.has_spare) << 60
-            | u64::from(self.generation) << 44
+            | u64::from(self.generation % LeaseWord::GENERATIONS) << 44
             | u64::from(self.suspected) << 43
             | u64::from(self.heartbeat) << 28
-            | u64::from(self.log_tail)
+            | u64::from(self.log_tail);
+        with_parity(fields, 59)
     }
 
-    /// Unpacks a word.
+    /// Unpacks a word. A garbled one reads as that of a corrupt seat, which nobody joins, reclaims or takes for closed.
     pub fn from_word(word: u64) -> LeaseWord {
+        let is_garbled = is_garbled(word) && !planted!("lease-parity-is-unchecked");
         LeaseWord {
-            state: SeatState::ALL[(word >> 61) as usize],
+            state: if is_garbled {
+                SeatState::Corrupt
+            } else {
+                SeatState::ALL[(word >> 61) as usize]
+            },
             has_spare: word >> 60 & 1 == 1,
-            generation: (word >> 44) as u16,
+            generation: (word >> 44) as u16 % LeaseWord::GENERATIONS,
             suspected: word >> 43 & 1 == 1,
             heartbeat: (word >> 28) as u16 % LeaseWord::HEARTBEATS,
             log_tail: word as u32 & LeaseWord::LOG_TAIL_MAX,
@@ -323,7 +373,12 @@ impl LeaseWord {
         let resumes = u16::from(later.state == SeatState::Resuming);
         self.state.is_clients()
             && later.state.is_clients()
-            && later.generation.wrapping_sub(self.generation) <= resumes
+            && later.generations_since(self) <= resumes
+    }
+
+    /// How far the generation has risen since an earlier word, unless that is a whole lap or more.
+    pub fn generations_since(self, earlier: LeaseWord) -> u16 {
+        self.generation.wrapping_sub(earlier.generation) % LeaseWord::GENERATIONS
     }
 
     /// The word with which a client joins a seat that has this word. It passes over `skip`
@@ -343,25 +398,26 @@ impl LeaseWord {
 
     /// This word with the next generation and a new state. It still names the same ledger.
     pub fn next_generation(self, state: SeatState) -> LeaseWord {
-        LeaseWord { state, generation: self.generation.wrapping_add(1), suspected: false, ..self }
+        let generation = self.generation.wrapping_add(1) % LeaseWord::GENERATIONS;
+        LeaseWord { state, generation, suspected: false, ..self }
     }
 
     /// Whether a holder may replace this word by `next`. This function lists every transition
     /// between the states of a seat.
     pub fn may_become(self, next: LeaseWord) -> bool {
         use SeatState::*;
-        let is_arrow =
-            match (self.state, next.state, next.generation.wrapping_sub(self.generation)) {
-                (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
-                (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
-                (Free, Live, rise @ 1..) => rise - 1 <= LeaseWord::SKIP_MAX,
-                (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
-                (Quarantined, Live, 1) => true,
-                (from, Fenced, 1) => from.is_leased(),
-                (Live | Reclaiming, Quarantined, 1)
-                | (Live | Reclaiming | Quarantined, Free, 1) => true,
-                _ => false,
-            };
+        let is_arrow = match (self.state, next.state, next.generations_since(self)) {
+            (from, to, 0) if from == to => !matches!(from, Free | Corrupt | Evicted),
+            (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
+            (Free, Live, rise @ 1..) => rise - 1 <= LeaseWord::SKIP_MAX,
+            (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
+            (Quarantined, Live, 1) => true,
+            (from, Fenced, 1) => from.is_leased(),
+            (Live | Reclaiming, Quarantined, 1) | (Live | Reclaiming | Quarantined, Free, 1) => {
+                true
+            }
+            _ => false,
+        };
         is_arrow && !next.suspected
     }
 
@@ -380,13 +436,19 @@ impl LeaseWord {
 mod tests {
     use super::*;
 
+    fn flips(word: u64) -> impl Iterator<Item = u64> {
+        (0..u64::BITS).map(move |bit| word ^ 1 << bit)
+    }
+
     #[test]
-    fn words_survive_packing_at_their_extremes() {
-        let owner_tag = OwnerTag { seat: 0x3fff, generation: u16::MAX };
+    fn words_survive_packing_at_their_extremes_and_show_every_flipped_bit() {
+        let owner_tag = OwnerTag { seat: 0x3ffe, generation: LeaseWord::GENERATIONS - 1 };
         use SlotState::*;
         for state in [Empty, Filling(owner_tag), Full, Taking(owner_tag)] {
-            let slot = Slot { state, stamp: Stamp(u32::MAX) };
+            let slot = Slot { state, stamp: Stamp(u32::MAX, 3) };
             assert_eq!(Slot::from_word(slot.word()), slot);
+            assert_eq!(Slot::from_word(slot.word()).stamp.group(), u16::MAX);
+            assert!(flips(slot.word()).all(|word| Slot::from_word(word).is_garbled()));
         }
         for state in SeatState::ALL {
             let lease_word = LeaseWord {
@@ -397,10 +459,15 @@ mod tests {
             };
             for lease_word in [lease_word, lease_word.under_suspicion(), lease_word.renewed()] {
                 assert_eq!(LeaseWord::from_word(lease_word.word()), lease_word);
+                let mut flipped = flips(lease_word.word()).map(LeaseWord::from_word);
+                assert!(flipped.all(|it| it.state == SeatState::Corrupt));
             }
         }
         let first = OwnerTag { seat: 0, generation: 0 };
         assert_eq!(OwnerTag::from_owner(first.to_owner()), Some(first));
+        assert!(
+            flips(0).chain(flips(first.to_owner())).all(|it| OwnerTag::from_owner(it).is_none())
+        );
     }
 
     #[test]

@@ -115,8 +115,7 @@ impl Seat {
         }
         let fresh = self.segment_cache.take(segments);
         let log_end = (self.lease.word().log_tail, self.lease.owner_tag().generation);
-        let mut staged = self.ledger.stage(layout, &mut work, draft, fresh, log_end);
-        self.segment_cache.ready.append(&mut staged.unused);
+        let staged = self.ledger.stage(layout, &mut work, draft, fresh, log_end);
         let counters = self.client_info.after(took, given).encode();
         work.write(layout.client_info(self.index()), &counters[..ClientInfo::COUNTERS_LEN]);
 

@@ -14,7 +14,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Lease;
 use crate::base::timing::{LEASE, PAUSE};
-use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState, Term};
+use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, LevelWord, SeatState, Term};
 use crate::{Branch, Connection, Fault, Unusable, planted};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
@@ -64,31 +64,32 @@ impl Seat {
             let is_borrowed = free.state == SeatState::Quarantined;
             // After a rollback, the clients of the lost time and of the new time start from the same
             // word. A random generation keeps nearly all their words and owner tags apart.
-            let skip = match is_borrowed {
-                true => 0,
-                false => {
-                    even_skip(index, free, conn.pick(usize::from(LeaseWord::SKIP_MAX) + 1) as u16)
-                }
-            };
+            let skips = if is_borrowed { 1 } else { usize::from(LeaseWord::SKIP_MAX) + 1 };
+            let skip = conn.pick(skips) as u16;
             let (live, mut work) = (free.joined(skip), WorkList::labelled("join"));
-            // The holder word is read before the seat is ours. So however late our CAS of that word
-            // lands, it cannot replace a later client's.
-            let before = work.read_word(conn.layout.holder(index));
+            // The holder and level words are read before the seat is ours. So however late our CASes of those
+            // land, they cannot replace a later client's.
+            let addresses = [conn.layout.holder(index), conn.layout.level(index)];
+            let before = addresses.map(|address| work.read_word(address));
             work.fence();
             let mut lease = Lease::seen(conn, index, free);
             let Ok(replies) = lease.cas(conn, work, live).await? else { continue };
-            let (before, holder) =
-                (replies.word(before), HolderWord::new(id, live.generation).with_term(term));
+            let (before, holder) = (
+                before.map(|it| replies.word(it)),
+                HolderWord::new(id, live.generation).with_term(term),
+            );
 
             let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };
             let mut work = WorkList::labelled("join");
-            let found = work.cas(conn.layout.holder(index), before, holder.0);
+            let ours = [holder.0, LevelWord::new(holder).0];
+            let found = [0, 1].map(|at| work.cas(addresses[at], before[at], ours[at]));
             // The sequence number rises as far as the generation, so that it still shows a wrap.
             work.faa(conn.layout.sequence(index), skip.into());
             work.write(conn.layout.client_info(index), &client_info.encode());
             // This reads the settings word after the seat was taken, which a removal relies on.
-            // If the CAS loses, we or an earlier joiner froze for a lease. We then abandon the seat.
-            if conn.post_and_read_counters(work).await?.word(found) == before {
+            // If a CAS loses, we or an earlier joiner froze for a lease. We then abandon the seat.
+            let replies = conn.post_and_read_counters(work).await?;
+            if found.map(|it| replies.word(it)) == before {
                 conn.call_off_format().await?;
                 lease.joined_as(holder, skip);
                 let mut seat = Seat::new(conn, lease);
@@ -143,14 +144,6 @@ impl Seat {
     }
 }
 
-/// The first skip from `random` on with which a joiner's owner tag has an even number of ones. No two such tags
-/// are one bit apart, so a dead client's take seldom has to wait for a running one.
-fn even_skip(seat: u16, free: LeaseWord, random: u16) -> u16 {
-    let is_even =
-        |skip: &u16| (free.joined(*skip).generation ^ seat).count_ones().is_multiple_of(2);
-    (random..=LeaseWord::SKIP_MAX).chain(0..random).find(is_even).unwrap_or(random)
-}
-
 fn is_vacant(word: &LeaseWord) -> bool {
     word.state == SeatState::Free
         || word.state == SeatState::Quarantined && !planted!("warden-waits-for-a-quarantine")
@@ -159,8 +152,7 @@ fn is_vacant(word: &LeaseWord) -> bool {
 /// A free seat comes before one in quarantine, so that quarantines end.
 async fn find_seat_for_warden(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {
     let (geometry, until) = (conn.layout.geometry, conn.now() + PAUSE);
-    let kept = (geometry.has_wardens_seat && !planted!("wardens-ignore-their-seat"))
-        .then(|| geometry.client_seats() as u16);
+    let kept = (!planted!("wardens-ignore-their-seat")).then(|| geometry.client_seats() as u16);
     if let Some(kept) = kept
         && let Some(free) = pick_free_seat(conn, kept, 1).await?
     {

@@ -34,9 +34,6 @@ impl Seat {
         kept: &[HeldPage],
         rest: &[u32],
     ) {
-        let ids = Vec::from_iter(kept.iter().map(|page| page.index()).chain(rest.iter().copied()));
-        let body = conn.layout.encode_body(claim.slot, claim.word.stamp, &ids);
-        self.transaction.claims.deface_after_commit(&conn.layout, claim, &body);
         self.ledger.place_at(kept);
         self.adopt(conn, claim, rest);
         self.transaction.claims.pages_handed_over += kept.len();
@@ -50,7 +47,7 @@ impl Seat {
     /// session only if it undoes some of the session's own verbs.
     pub async fn check_lent(&mut self, conn: &Connection, claim: SlotRef) -> Result<(), Fault> {
         let found = self.keep_during(conn, conn.reread_slots("take.check", &[claim])).await?;
-        if found == [claim] || planted!("workers-claim-is-trusted") {
+        if found == [claim] || found[0].word.is_garbled() || planted!("workers-claim-is-trusted") {
             return Ok(());
         }
         // If the lease is still ours, nobody can have undone the claim. The memory has gone back.
@@ -72,7 +69,7 @@ impl Seat {
         self.keep_during(conn, conn.cas_all(&[claim.undo(&conn.layout)])).await.map(drop)
     }
 
-    /// Leaves such a claim to the next resume. A sweep would first wait for some of our renewals.
+    /// Leaves such a claim to the next resume.
     pub fn undo_lent_on_resume(&mut self, claim: SlotRef) {
         self.transaction.lent_in_doubt.push(claim);
     }

@@ -15,7 +15,7 @@
 //! | `room`        | the `Room`: slots that are claimed for gives to come |
 //! | `pace`        | the `Pace`: for how long claims may stay open |
 //! | `moves`, `commit`, `merge` | taking and giving batches |
-//! | `defacing`    | making a taken body fail its checksum |
+//! | `defacing`    | keeping late CASes out of a freed part's page |
 //! | `direct_moves` | the same for slots that no ticket names |
 //! | `lending`     | claims that workers make under the seat's tag |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |

@@ -5,7 +5,7 @@
 //! | 1. draw   | a ticket from a head                 | a ticket from a tail |
 //! | 2. claim  | FULL to TAKING; READ the body        | EMPTY to FILLING |
 //! | 3. commit | WRITE the record; CAS the lease word | WRITE the body first |
-//! | 4. finish | deface the body; TAKING to EMPTY     | FILLING to FULL |
+//! | 4. finish | TAKING to EMPTY                      | FILLING to FULL |
 //!
 //! Workers may have a taken page after step 2. A return is confirmed after step 4.
 //!

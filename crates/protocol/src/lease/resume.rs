@@ -76,7 +76,11 @@ impl Seat {
             for (index, found) in cases {
                 let found = Slot::from_word(replies.word(found));
                 let claim = &mut self.transaction.claims.handed_over[index];
-                if found == claim.word || planted!("forgotten-take-is-trusted") {
+                // Nobody undoes a garbled claim, so that still protects its pages.
+                if found == claim.word
+                    || found.is_garbled() && !planted!("garbled-take-is-a-rollback")
+                    || planted!("forgotten-take-is-trusted")
+                {
                     claim.word = carried(claim.word);
                 } else if was_carried(claim.word, found, ours) {
                     claim.word = found;
@@ -115,8 +119,8 @@ fn was_carried(claim: Slot, found: Slot, ours: OwnerTag) -> bool {
     let (SlotState::Taking(first), SlotState::Taking(tag)) = (claim.state, found.state) else {
         return false;
     };
-    let age = |tag: OwnerTag| ours.generation.wrapping_sub(tag.generation);
-    claim.may_become(found) && (age(tag) < age(first) || planted!("successors-take-is-carried"))
+    claim.may_become(found)
+        && (ours.since(tag) < ours.since(first) || planted!("successors-take-is-carried"))
 }
 
 #[cfg(test)]
@@ -127,10 +131,10 @@ mod tests {
     #[test]
     fn a_resume_carries_only_the_tags_that_it_has_had_itself() {
         let tag = |rise: u16| OwnerTag { seat: 3, generation: (u16::MAX - 1).wrapping_add(rise) };
-        let take = |tag| Slot { state: SlotState::Taking(tag), stamp: Stamp(7) };
+        let take = |tag| Slot { state: SlotState::Taking(tag), stamp: Stamp::new(7) };
         let is_ours = |found| was_carried(take(tag(0)), found, tag(3));
         assert_eq!([1, 2, 4, 200].map(|rise| is_ours(take(tag(rise)))), [true, true, false, false]);
         assert!(!is_ours(take(OwnerTag { seat: 4, ..tag(1) })));
-        assert!(!is_ours(Slot { stamp: Stamp(8), ..take(tag(1)) }));
+        assert!(!is_ours(Slot { stamp: Stamp::new(8), ..take(tag(1)) }));
     }
 }

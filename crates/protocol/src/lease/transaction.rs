@@ -10,6 +10,8 @@
 //! A transaction outlives a broken session, so that a resume can complete or withdraw it. A take whose
 //! pages were handed over is never withdrawn, and stays claimed until some commit covers it.
 
+use std::collections::BTreeMap;
+
 use super::quarantine::Quarantine;
 use super::room::Room;
 use crate::connection::CasOp;
@@ -36,6 +38,8 @@ pub(super) struct Transaction {
     staged: Option<(Staged, Vec<HeldPage>, usize)>,
     /// The CASes that finish the newest record's moves, whether or not they have run.
     finishes: Vec<CasOp>,
+    /// By slot, the CASes that come before the finish of a free, if the next commit covers that.
+    pub defacing: BTreeMap<u32, Vec<CasOp>>,
     /// The CASes that remove owner tags which are no longer needed.
     pub due: Vec<CasOp>,
 }
@@ -152,9 +156,9 @@ impl Transaction {
         let (record, taken, given) =
             self.staged.take().expect("only a staged record can be committed");
         let claims = std::mem::take(&mut self.claims);
-        let is_taken = |slot| claims.moves().any(|at| at.slot == slot && !at.word.is_filling());
-        let defacing = claims.defacing.iter().filter(|(slot, _)| is_taken(*slot));
-        self.due.extend(defacing.map(|&(_, cas_op)| cas_op));
+        let mut defacing = std::mem::take(&mut self.defacing);
+        self.due
+            .extend(claims.taking.iter().filter_map(|(at, _)| defacing.remove(&at.slot)).flatten());
         self.finishes = claims.moves().map(|slot_ref| slot_ref.finish(layout)).collect();
         self.due.extend(&self.finishes);
         arrived.extend(taken);
@@ -191,7 +195,6 @@ impl Transaction {
             mut in_doubt,
             handed_over,
             pages_handed_over,
-            mut defacing,
             ..
         } = std::mem::take(&mut self.claims);
         // An old ticket or a sweep can lead to a slot that we have taken already. That claim cannot have won,
@@ -200,8 +203,7 @@ impl Transaction {
             |at: &SlotRef| handed_over.contains(at) || self.finishes.contains(&at.finish(layout));
         in_doubt.retain(|at| !is_taken(at) || planted!("second-claim-undoes-the-first"));
         // Workers may still be using those pages, even if our lease has ended.
-        defacing.retain(|(slot, _)| handed_over.iter().any(|at| at.slot == *slot));
-        self.claims = Claims { handed_over, pages_handed_over, defacing, ..Claims::default() };
+        self.claims = Claims { handed_over, pages_handed_over, ..Claims::default() };
         self.tickets.discard();
         self.trim_stock(layout, |_, _| planted!("stock-outlives-its-generation"));
         let takes = taking.into_iter().map(|(slot_ref, _)| slot_ref).chain(unreadable);
@@ -217,9 +219,8 @@ impl Transaction {
             }
         }
 
+        let mut exposed: Vec<_> = filling.into_iter().map(|at| at.undo(layout)).collect();
         let staged = self.staged.take().map(|(staged, ..)| staged);
-        let empty = if staged.is_some() { SlotRef::discard } else { SlotRef::undo };
-        let mut exposed: Vec<_> = filling.into_iter().map(|at| empty(at, layout)).collect();
         exposed.extend(staged.iter().flat_map(|at| &at.fresh).map(|at| at.release(layout)));
         match quarantined.filter(|_| staged.is_some()) {
             Some((quarantine, until)) => quarantine.hold_commit(exposed, until, now),
@@ -238,7 +239,7 @@ mod tests {
         let (layout, now) = (Layout::new(Geometry::new(1 << 16), 7), Instant(0));
         let state = SlotState::Taking(OwnerTag { seat: 1, generation: 1 });
         let [open, committed, new] =
-            [0, 1, 2].map(|slot| SlotRef { slot, word: Slot { state, stamp: Stamp(5) } });
+            [0, 1, 2].map(|slot| SlotRef { slot, word: Slot { state, stamp: Stamp::new(5) } });
         let finishes = vec![committed.finish(&layout)];
         let mut transaction = Transaction { due: finishes.clone(), finishes, ..Default::default() };
         transaction.hand_over(open, 1, now);

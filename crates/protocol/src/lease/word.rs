@@ -1,7 +1,7 @@
 //! A lease, as its holder sees it: the lease word, and the CASes that change it.
 //!
 //! The fields of a lease word wrap, so two words cannot say which of them is the older. Each seat
-//! therefore also has a 56-bit *sequence number*, which an FAA raises along with every CAS of a
+//! therefore also has a 64-bit *sequence number*, which an FAA raises along with every CAS of a
 //! holder. A holder that is merely out of date, for however long and for whatever reason, can only
 //! have seen lower numbers than the server has now. A lower number on the server proves a rollback.
 //! After a rollback, another client can bring the same word and number about again. So a holder that
@@ -27,8 +27,10 @@ use crate::{Branch, Connection, Fault, Instant, planted};
 /// So many slow renewals in a row show a slow link. Fewer may be due to pauses too short to notice.
 const SLOW_RENEWALS: u8 = 3;
 
-/// After this many CASes by others, a lease word may have wrapped round to a value that we know.
-const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
+/// After this many CASes by others, a lease word may have wrapped round to a value that we know. That is half
+/// a lap of generations, since evictions and repairs raise no sequence number.
+const WRAPS_AFTER: i64 = LeaseWord::GENERATIONS as i64 / 2;
+const _: () = assert!(WRAPS_AFTER <= LeaseWord::HEARTBEATS as i64);
 
 /// A seat's lease word, and what its holder knows of it.
 pub(super) struct Lease {

@@ -5,7 +5,6 @@
 //! ```
 
 use crate::layout::{ByteReader, FRAGMENT_ALIGN, Layout, OwnerTag, checksum, put_ids};
-use crate::planted;
 
 pub(super) const HEADER_LEN: usize = 16;
 
@@ -21,17 +20,6 @@ pub(crate) struct Segment {
 pub(super) fn pointer(layout: &Layout, segment: u32, offset: usize) -> u32 {
     let position = layout.segment(segment) - layout.segment(0) + offset as u64;
     (position / FRAGMENT_ALIGN as u64) as u32 + 1
-}
-
-/// The most bytes that [`last_offset`] passes over. Of any three numbers in a row, one has an even number of ones.
-pub(super) const SKIPPED_MAX: usize = 2 * FRAGMENT_ALIGN;
-
-/// The first offset from the given one at which a record's last fragment may begin, if so many bytes fit there.
-pub(super) fn last_offset(layout: &Layout, from: (Segment, usize), len: usize) -> Option<usize> {
-    let last = (layout.geometry.segment_len as usize - HEADER_LEN).checked_sub(len)?;
-    let is_even =
-        |&offset: &usize| pointer(layout, from.0.index, offset).count_ones().is_multiple_of(2);
-    (from.1..=last).step_by(FRAGMENT_ALIGN).find(|it| is_even(it) || planted!("any-log-tail"))
 }
 
 /// The segment and the offset that a pointer names.

@@ -5,9 +5,6 @@
 //! is ever looked up by a page's id. A record is stored as one *fragment* in each *segment* that it
 //! touches.
 //!
-//! A record's last fragment begins where its pointer has an even number of ones. A lease word with one flipped
-//! bit so names no whole record, and no reclaimer can take an older ledger for the seat's own.
-//!
 //! Each record also has a *checkpoint*: it restates all the pages of the next few rows of positions.
 //! Once the checkpoints have covered every row, older records say nothing new, and their segments are
 //! reused. So there is no pause for compaction. A ledger stays at about 7 bytes for each page held,
@@ -94,8 +91,6 @@ pub(crate) struct Staged {
     pub log_tail: u32,
     /// The segments of which this record is the first user.
     pub fresh: Vec<Segment>,
-    /// The fresh segment that it has not needed after all, if any.
-    pub unused: Vec<Segment>,
     offset: usize,
 }
 
@@ -236,20 +231,11 @@ impl Ledger {
         Budget { least, most: (RESTATED_PER_TAKE * taken).min(allowed / 2).max(least) }
     }
 
-    /// The most fresh segments that a draft needs.
+    /// How many fresh segments a draft needs.
     pub fn segments_for(&self, layout: &Layout, draft: &Draft) -> usize {
-        let room = |offset| layout.geometry.segment_len as usize - offset - fragment::HEADER_LEN;
-        let rest = match self.open() {
-            Some(open) if fragment::last_offset(layout, open, draft.len()).is_some() => return 0,
-            Some((_, offset)) => draft.len().saturating_sub(room(offset)),
-            None => draft.len(),
-        };
-        (rest + fragment::SKIPPED_MAX).div_ceil(room(0))
-    }
-
-    /// The last segment and where its next fragment goes, if more may be written there.
-    fn open(&self) -> Option<(Segment, usize)> {
-        self.chain.back().map(|used| used.segment).zip(self.offset)
+        let len = layout.geometry.segment_len as usize;
+        let room = |offset| len - offset - fragment::HEADER_LEN;
+        draft.bytes.len().saturating_sub(self.offset.map_or(0, room)).div_ceil(room(0))
     }
 
     /// Adds the WRITEs that append a draft to the ledger that ends at `log_tail`.
@@ -258,29 +244,23 @@ impl Ledger {
         layout: &Layout,
         work: &mut WorkList,
         draft: Draft,
-        mut fresh: Vec<Segment>,
+        fresh: Vec<Segment>,
         (mut log_tail, generation): (u32, u16),
     ) -> Staged {
-        let (mut rest, mut end, mut used) = (&draft.bytes[..], 0, 0);
-        let mut places = self.open().into_iter().chain(fresh.iter().map(|&at| (at, 0)));
-        while !rest.is_empty() {
-            let (segment, offset) = places.next().expect("`segments_for` has asked for enough");
-            used += usize::from(offset == 0);
+        let open = self.chain.back().map(|used| used.segment).zip(self.offset);
+        let (mut rest, mut end) = (&draft.bytes[..], 0);
+        for (segment, offset) in open.into_iter().chain(fresh.iter().map(|&segment| (segment, 0))) {
             let room = layout.geometry.segment_len as usize - offset - fragment::HEADER_LEN;
-            let (offset, len) = match fragment::last_offset(layout, (segment, offset), rest.len()) {
-                Some(offset) => (offset, rest.len()),
-                None => (offset, room.min(rest.len() - 1)),
-            };
             let starts_record = rest.len() == draft.bytes.len();
-            let (bytes, after) = rest.split_at(len);
+            let (bytes, after) = rest.split_at(room.min(rest.len()));
             let fragment = Fragment { previous: log_tail, generation, starts_record, bytes };
             let address = layout.segment(segment.index) + offset as u64;
             work.write_with(address, |out| fragment.encode(layout, segment, offset, out));
             log_tail = fragment::pointer(layout, segment.index, offset);
             (rest, end) = (after, offset + fragment::HEADER_LEN + bytes.len());
         }
-        let unused = fresh.split_off(used);
-        Staged { draft, log_tail, fresh, unused, offset: end.next_multiple_of(FRAGMENT_ALIGN) }
+        assert!(rest.is_empty(), "`fresh` has as many segments as `segments_for` asked for");
+        Staged { draft, log_tail, fresh, offset: end.next_multiple_of(FRAGMENT_ALIGN) }
     }
 
     /// Applies a record whose commit won, and gives back the segments that are no longer needed.

@@ -92,19 +92,16 @@ impl Recovered {
         }
 
         ledger.chain = walk.chain.into_iter().rev().collect();
-        let (mut moves, mut is_whole) = (Vec::new(), true);
+        let mut moves = Vec::new();
         for (bytes, from_end) in records.into_iter().rev() {
             let record = Record::decode(&bytes).expect("it was decoded before");
             let replayed = record.replay(&mut ledger.table, layout.geometry.pages);
-            let Some(newer) = replayed.and(record.moves(layout)) else { return Ok(None) };
-            // A record that is cut short lacks pages, even if it gives just those.
-            is_whole = replayed == Some(record.held + record.gives().len());
+            let Some(newer) = replayed.and_then(|()| record.moves(layout)) else { return Ok(None) };
             ledger.push_entry(&record, (ledger.chain.len() - from_end) as u64);
             moves = newer;
             renew_or_yield().await?;
         }
-        let is_whole = is_whole && ledger.table.positions.len() == ledger.held;
-        Ok(is_whole.then_some(Recovered { ledger, moves }))
+        Ok((ledger.table.positions.len() == ledger.held).then_some(Recovered { ledger, moves }))
     }
 }
 

@@ -136,8 +136,7 @@ impl<'a> Record<'a> {
     }
 
     /// Applies the record to `table`, or fails if it names a page or a position that cannot exist.
-    /// Says how many pages the table had before the gives.
-    pub fn replay(&self, table: &mut Table, pages: u32) -> Option<usize> {
+    pub fn replay(&self, table: &mut Table, pages: u32) -> Option<()> {
         let rows_max = rows_for(pages as usize);
         let checkpoint = Some(self.checkpoint).filter(|it| it.is_valid(rows_max))?;
         for row in checkpoint.rows(table.positions.rows()) {
@@ -159,8 +158,7 @@ impl<'a> Record<'a> {
             (run.row < rows_max && highest < pages).then(|| table.set(run, ids))?;
             next_row = run.row + 1;
         }
-        let before = table.positions.len();
         table.positions.vacate(self.gives());
-        Some(before)
+        Some(())
     }
 }

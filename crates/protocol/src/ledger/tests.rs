@@ -63,8 +63,7 @@ impl Bench {
             self.spare.push(segment);
         }
         let fresh = self.spare.split_off(self.spare.len() - count);
-        let mut staged = self.ledger.stage(layout, &mut work, draft, fresh, (self.log_tail, 1));
-        self.spare.append(&mut staged.unused);
+        let staged = self.ledger.stage(layout, &mut work, draft, fresh, (self.log_tail, 1));
         let mut payload = work.payload();
         for &Verb { address, op, .. } in work.verbs() {
             let Op::Write { len: count } = op else { unreachable!() };
@@ -229,24 +228,4 @@ fn giving_everything_back_in_order_lists_little_and_a_reader_sees_what_is_left()
         bench.read();
     }
     assert!(bench.written < 10_000, "{} bytes for 100,000 pages", bench.written);
-}
-
-#[test]
-fn a_log_tail_with_one_flipped_bit_names_no_ledger() {
-    for (seed, segment_len) in (0..12).zip([256, 8192].into_iter().cycle()) {
-        let mut bench = Bench::new(seed);
-        bench.layout = Layout::new(Geometry { segment_len, ..bench.layout.geometry }, 7);
-        let most = [3, 20, 200][seed as usize % 3];
-        for _ in 0..150 {
-            let [takes, gives] = [(); 2].map(|()| bench.random.usize(..most));
-            let gave = bench.scattered(gives);
-            bench.commit(takes, &gave);
-            bench.read();
-            for bit in 0..28 {
-                let (log_tail, contents) = (bench.log_tail ^ 1 << bit, bench.segments.clone());
-                let read = Recovered::rebuild(&bench.layout, log_tail, contents, async || Ok(()));
-                assert!(read.now_or_never().unwrap().unwrap().is_none(), "bit {bit}, seed {seed}");
-            }
-        }
-    }
 }

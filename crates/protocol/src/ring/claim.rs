@@ -9,7 +9,7 @@ use super::ticket::{
 use super::wait_list::{distance, is_far_away};
 use crate::base::tuning::{DEEP_LANE, EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
-use crate::layout::{Layout, MOVES_MAX, OwnerTag, Slot, SlotState};
+use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
 use crate::{Branch, Connection, Fault};
 
 /// The most round trips in all. The last round trips only use up tickets that are already drawn.
@@ -23,8 +23,6 @@ pub struct Claims {
     /// TAKING slots whose pages workers may have already, and how many pages those are.
     pub handed_over: Vec<SlotRef>,
     pub pages_handed_over: usize,
-    /// The CASes that deface the bodies of TAKING slots once their takes are committed, each with its slot.
-    pub defacing: Vec<(u32, CasOp)>,
     /// FILLING slots.
     pub filling: Vec<SlotRef>,
     /// TAKING slots whose bodies failed their checksums.
@@ -282,28 +280,13 @@ impl Claims {
         {
             return Some(Slot::from_word(found));
         }
-        match body {
+        let decode = |body| conn.layout.decode_body(claim.slot, claim.word.stamp, body);
+        match body.map(|body| decode(replies.bytes(body))) {
             None => self.filling.push(claim),
-            Some(body) => _ = self.add_take(&conn.layout, claim, replies.bytes(body)),
+            Some(Some(ids)) => self.taking.push((claim, ids)),
+            Some(None) => self.unreadable.push(claim),
         }
         None
-    }
-
-    /// Records a take whose claim has won, and says whether its body passes the checksum.
-    fn add_take(&mut self, layout: &Layout, claim: SlotRef, body: &[u8]) -> bool {
-        let Some(ids) = layout.decode_body(claim.slot, claim.word.stamp, body) else {
-            self.unreadable.push(claim);
-            return false;
-        };
-        self.taking.push((claim, ids));
-        self.deface_after_commit(layout, claim, body);
-        true
-    }
-
-    /// Has this body of a batch defaced, if a commit covers the claim.
-    pub fn deface_after_commit(&mut self, layout: &Layout, claim: SlotRef, body: &[u8]) {
-        let first = u64::from_le_bytes(body.as_chunks().0[0]);
-        self.defacing.push((claim.slot, claim.deface(layout, first)));
     }
 
     /// Reads the `unreadable` bodies from the `first` on once more. The earlier READ may have
@@ -317,8 +300,12 @@ impl Claims {
         let reads: Vec<_> = self.unreadable[first..].iter().map(read).collect();
         let replies = conn.post(work).await?;
         for (claim, read) in self.unreadable.split_off(first).into_iter().zip(reads) {
-            if self.add_take(layout, claim, replies.bytes(read)) {
-                conn.took(Branch::BodyReadAgain);
+            match layout.decode_body(claim.slot, claim.word.stamp, replies.bytes(read)) {
+                Some(ids) => {
+                    conn.took(Branch::BodyReadAgain);
+                    self.taking.push((claim, ids));
+                }
+                None => self.unreadable.push(claim),
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ mod ticket;
 mod wait_list;
 
 pub(crate) use claim::Claims;
-pub(crate) use closed::{closed_claims, may_be_in_use};
+pub(crate) use closed::closed_claims;
 pub(crate) use sweep::{Finding, Sweeper};
 #[doc(hidden)]
 pub use ticket::{Ticket, Tickets, WantedSlots};
@@ -25,8 +25,7 @@ pub use wait_list::Waiting;
 pub(crate) use wait_list::{WaitList, is_far_away, is_outrun};
 
 use crate::connection::CasOp;
-use crate::layout::{Layout, Slot, SlotState, Stamp};
-use crate::planted;
+use crate::layout::{Layout, Slot, SlotState};
 
 /// A slot's number, together with the word that we last read from that slot or wrote to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,23 +46,6 @@ impl SlotRef {
     pub fn undo(self, layout: &Layout) -> CasOp {
         assert!(self.word.owner_tag().is_some(), "{self:?} is undone, but not claimed");
         self.cas_op(layout, "undo", self.word.undone())
-    }
-
-    /// The CAS that empties a slot whose body may be intact. That body is not valid under the next stamp, so no
-    /// flipped bit can bring its pages back. In the ring, the next lap's giver passes the slot.
-    pub fn discard(self, layout: &Layout) -> CasOp {
-        let stamp = match self.word.stamp {
-            stamp if planted!("withdrawn-give-stays-intact") => stamp,
-            stamp if self.slot < layout.slots() => Stamp(stamp.0.wrapping_add(1)),
-            stamp => stamp.next_for_group(stamp.group()),
-        };
-        self.cas_op(layout, "undo", Slot { state: SlotState::Empty, stamp })
-    }
-
-    /// The CAS that makes a taken batch fail its checksum. The body begins with the word `first`.
-    pub fn deface(self, layout: &Layout, first: u64) -> CasOp {
-        let to = if planted!("taken-batch-stays-intact") { first } else { 0 };
-        CasOp { step: "take.finish", address: layout.body(self.slot), from: first, to }
     }
 
     /// The same slot under the same stamp, with no claim on what it holds.

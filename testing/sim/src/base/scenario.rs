@@ -60,7 +60,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    /// A tiny pool on an orderly fabric, with the shortest segments and quarantine.
+    /// A tiny pool on an orderly fabric, with the shortest segments and quarantine. The `seats` are those for clients.
     pub fn calm(seed: u64, pages: u32, batch: u32, lanes: u32, seats: u32) -> Scenario {
         let (segment_len, lease, quarantine) = (256, LEASE, LEASE);
         Scenario {
@@ -69,12 +69,11 @@ impl Scenario {
                 pages,
                 batch,
                 lanes,
-                seats,
+                seats: seats + 1,
                 segment_len,
                 parcel_slots: 0,
                 annexes: 0,
-                has_wardens_seat: false,
-                has_grown_groups: false,
+                frame: None,
                 lease,
                 quarantine,
             },

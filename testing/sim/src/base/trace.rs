@@ -37,7 +37,7 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 13] = [
+    let parts: [(_, _, _, Show); 14] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
         (
@@ -52,6 +52,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
         ("client info", layout.client_info(0), layout.client_info(1), plain),
+        ("level", layout.level(0), layout.level(1), |word| format!("{word:x}")),
         ("holder", layout.holder(0), layout.holder(1), |word| format!("{word:x}")),
         ("sequence", layout.sequence(0), layout.sequence(1), plain),
         ("lease word", layout.lease_word(0), layout.lease_word(1), lease_word),
@@ -60,7 +61,7 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
     if let Some(offset @ (0 | 8)) = address.checked_sub(layout.wait_list()) {
         return (if offset == 0 { "waiters joined" } else { "waiters left" }.into(), plain);
     }
-    match parts.into_iter().find(|(_, first, ..)| address >= *first) {
+    match parts.into_iter().filter(|it| address >= it.1).min_by_key(|it| address - it.1) {
         Some((name, first, second, show)) => {
             (format!("{name} {}", (address - first) / (second - first)), show)
         }

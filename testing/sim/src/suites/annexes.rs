@@ -99,15 +99,18 @@ fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced:
 }
 
 scene!("parcels/annexes", 0..150, |seed, traced| storm(seed, traced, false), reaches ["BodyAwaited", "parcel_spanned_servers"]);
-// As after a plain `keelring format`, the annexes add places for groups, which shifts most of the region.
-scene!("parcels/grown-groups", 0..40, |seed, traced| storm(seed, traced, true));
+// An upgraded server has its areas in another order.
+scene!("parcels/upgraded-layout", 0..40, |seed, traced| storm(seed, traced, true));
 
 /// The storms of the suite.
-fn storm(seed: u64, traced: bool, has_grown_groups: bool) -> Outcome {
+fn storm(seed: u64, traced: bool, is_upgraded: bool) -> Outcome {
     let rng = Rng::new(seed);
     let scenarios = parcels::scenarios(seed, &rng, &[1, 1, 2, 3]).into_iter();
     let mut scenarios = Vec::from_iter(scenarios.map(|it| with_annexes(it, rng.pick(&[1, 2, 4]))));
-    scenarios.iter_mut().for_each(|it| it.geometry.has_grown_groups = has_grown_groups);
+    scenarios
+        .iter_mut()
+        .filter(|_| is_upgraded)
+        .for_each(|it| it.geometry = it.geometry.upgraded(true));
     storms::run_beside(scenarios, &rng, traced, async |pool: &[Rc<World>], length| {
         pool.iter().for_each(widen);
         parcels::harass(pool, length).await;

@@ -1,4 +1,4 @@
-//! One flipped bit: each bit of each kind of word that has no checksum, in each of that word's states.
+//! One flipped bit: each bit of each kind of word that has a parity bit, in each of that word's states.
 //!
 //! The checker relies on those words, so these scenes keep their own list of who has which page. A flip may cost a
 //! lease, or leave pages to a repair. But no page may reach a client while another can use it, and after the repair
@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::base::timing::{LEASE, VALIDITY_WINDOW};
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{
     HolderWord, Layout, LeaseWord, OwnerTag, SeatState, Slot, SlotState,
 };
@@ -41,6 +41,10 @@ enum Word {
     ReclaimedSlot,
     /// One in which the victim has written a batch that it could not commit, since it resumed or died.
     WithdrawnSlot(Kind),
+    /// The same before anybody has emptied the slot.
+    WrittenGive,
+    /// A take that the victim cannot commit, since no ledger space is free.
+    StarvedTake,
     /// A claim of the victim's, before or after its commit.
     Claim {
         is_give: bool,
@@ -50,6 +54,8 @@ enum Word {
     Lease(SeatState),
     /// The same while it is LIVE. The warden is then replaced by one that has never seen the word unflipped.
     UnseenLease,
+    /// The same after a resume.
+    UnseenResumedLease,
     /// The same while the victim has a take open, and perhaps no ledger yet.
     LeaseOverTake {
         is_first: bool,
@@ -88,19 +94,27 @@ const LEASES: [(Word, &[Option<Kind>]); 8] = [
 
 const UNSEEN_LEASES: [(Word, &[Option<Kind>]); 1] = [(Word::UnseenLease, ANY_FATE)];
 
+/// In each of these, only the parity tells the flipped word from one that a client has written.
+const LOOKALIKES: [(Word, &[Option<Kind>]); 4] = [
+    (Word::WrittenGive, UNHARMED),
+    (Word::StarvedTake, UNHARMED),
+    (Word::UnseenResumedLease, &[Some(Kind::Pause)]),
+    (Word::Claim { is_give: false, is_committed: false }, &[Some(Kind::Reset)]),
+];
+
 const OWNERS: [(Word, &[Option<Kind>]); 2] = [(Word::Owner, ANY_FATE), (Word::FreeOwner, UNHARMED)];
 
 scene!("flips/slots", 0..64 * 17, |seed, traced| run(&SLOTS, seed, traced));
 scene!("flips/leases", 0..64 * 16, |seed, traced| run(&LEASES, seed, traced));
 scene!("flips/unseen-leases", 0..64 * 3, |seed, traced| run(&UNSEEN_LEASES, seed, traced));
 scene!("flips/owners", 0..64 * 4, |seed, traced| run(&OWNERS, seed, traced));
+scene!("flips/lookalikes", 0..64 * 4, |seed, traced| run(&LOOKALIKES, seed, traced));
+scene!("flips/hasty-repair", 0..64, hasty_repair);
 
 /// The clients of one run, and the pages that they have.
 struct Stage {
     world: Rc<World>,
     hands: RefCell<Vec<(Rc<Client>, LeaseId, u32)>>,
-    /// For how long after its last renewal a client that has not been told counts as a holder.
-    held_for: Duration,
 }
 
 fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
@@ -112,11 +126,11 @@ fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
     calm.geometry.segment_len = 1024;
     let scenario = Scenario { checked: false, latency: us(400), ..calm };
     World::run(scenario, traced, async move |world| {
-        // A RESUMING word that becomes FENCED equals a real fence. Its holder's next call waits for a renewal.
-        let is_resuming = word == Word::Lease(SeatState::Resuming);
-        let held_for = if is_resuming { VALIDITY_WINDOW } else { LEASE };
-        let stage = Rc::new(Stage { world: world.clone(), hands: RefCell::default(), held_for });
+        let stage = Rc::new(Stage { world: world.clone(), hands: RefCell::default() });
         let warden = fleet::start_warden(world);
+        if word == Word::StarvedTake {
+            occupy_ledger_space(world, ms(5_000));
+        }
         let [victim, rival] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
         world.sleep(ms(100)).await;
         victim.process.spawn(stage.clone().churn(victim.clone()));
@@ -124,7 +138,7 @@ fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
         trace!(world, "server", "*** bit {bit} of {word:?} at {address} flips, and {fate:?}");
         world.node.set_word(address, world.node.word(address) ^ 1 << bit);
         fate.inspect(|&kind| inject(world, kind, 2_000, &victim.process));
-        if word == Word::UnseenLease {
+        if matches!(word, Word::UnseenLease | Word::UnseenResumedLease) {
             warden.kill();
             fleet::start_warden(world);
         }
@@ -143,6 +157,37 @@ fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
             others.iter().for_each(|client| stage.give_back(client, PAGES as usize));
         }
         stage.repair().await;
+    })
+}
+
+/// Gives all segments to a seat that does not exist, for so long.
+fn occupy_ledger_space(world: &Rc<World>, span: Duration) {
+    let set_all = |world: &World, word| {
+        let layout = &world.node.layout;
+        (0..layout.segments).for_each(|segment| world.node.set_word(layout.owner(segment), word));
+    };
+    set_all(world, OwnerTag { seat: 9_999, generation: 0 }.to_owner());
+    let later = world.clone();
+    world.spawn(async move {
+        later.sleep(span).await;
+        set_all(&later, 0);
+    });
+}
+
+/// An operator repairs the server just after a flip in the lease word of its only client, which is paused.
+fn hasty_repair(seed: u64, traced: bool) -> Outcome {
+    let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES, 2, 1, SEATS) };
+    World::run(scenario, traced, async move |world| {
+        let stage = Rc::new(Stage { world: world.clone(), hands: RefCell::default() });
+        let victim = Client::start(world, Policy::PLAIN);
+        victim.process.spawn(stage.clone().churn(victim.clone()));
+        let address = stage.find(Word::Lease(SeatState::Live), &victim).await;
+        world.node.set_word(address, world.node.word(address) ^ 1 << (seed % 64));
+        inject(world, Kind::Pause, 10_000, &victim.process);
+        let conn = fabric::server(world, &world.new_operator()).open().await;
+        let repaired = admin::repair(&conn.expect("the server is up")).await;
+        require(world, repaired.is_ok(), format!("{repaired:?}"));
+        stage.take_all().await;
     })
 }
 
@@ -169,7 +214,7 @@ impl Stage {
 
     /// Whether a client is alive, and has not been told that this lease is lost.
     fn may_use(&self, client: &Client, lease: LeaseId) -> bool {
-        let is_recent = self.world.now() < client.renewed_at.get() + self.held_for;
+        let is_recent = self.world.now() < client.renewed_at.get() + LEASE;
         !client.process.life.is_dead() && client.cache.holds(lease) && is_recent
     }
 
@@ -211,7 +256,7 @@ impl Stage {
             |&seat: &u16| HolderWord(node.word(layout.holder(seat))).names(victim.process.id());
         let seat = self.look(|| (0..SEATS as u16).find(is_its)).await;
         let lease = |seat| LeaseWord::from_word(node.word(layout.lease_word(seat)));
-        if word != (Word::LeaseOverTake { is_first: true }) {
+        if !matches!(word, Word::LeaseOverTake { is_first: true } | Word::StarvedTake) {
             self.look(|| (lease(seat).log_tail != 0).then_some(())).await;
             world.sleep(ms(300)).await;
         }
@@ -245,6 +290,8 @@ impl Stage {
                 emptied(at).await
             }
             Word::WithdrawnSlot(kind) => emptied(self.break_commit(victim, kind).await).await,
+            Word::WrittenGive => self.break_commit(victim, Kind::Crash).await,
+            Word::StarvedTake => take().await,
             Word::Claim { is_give: true, is_committed } => {
                 // A body is written just before its commit.
                 let is_give = |&slot: &u32| self.is_give(slot, is_committed);
@@ -270,6 +317,13 @@ impl Stage {
                 self.look(|| (lease(seat).state == state).then(|| layout.lease_word(seat))).await
             }
             Word::UnseenLease => layout.lease_word(seat),
+            Word::UnseenResumedLease => {
+                strike(Kind::Reset);
+                for state in [SeatState::Resuming, SeatState::Live] {
+                    self.look(|| (lease(seat).state == state).then_some(())).await;
+                }
+                layout.lease_word(seat)
+            }
             Word::LeaseOverTake { .. } => {
                 take().await;
                 layout.lease_word(seat)
@@ -308,7 +362,8 @@ impl Stage {
         let world = &self.world;
         world.clients().iter().for_each(|client| inject(world, Kind::Crash, 0, &client.process));
         use SeatState::{Corrupt, Free};
-        let are_left = || count_seats(world, Free) + count_seats(world, Corrupt) == SEATS as usize;
+        let are_left =
+            || count_seats(world, Free) + count_seats(world, Corrupt) == 1 + SEATS as usize;
         lifecycle::expect(world, "every seat is left", Duration::from_secs(30), are_left).await;
         let repaired = async {
             let conn = fabric::server(world, &world.new_operator()).open().await?;
@@ -317,10 +372,16 @@ impl Stage {
         };
         let audit = repaired.await;
         require(world, audit.as_ref().is_ok_and(|it| it.is_sound()), format!("{audit:?}"));
+        self.take_all().await;
+    }
+
+    /// A new client must get every page.
+    async fn take_all(&self) {
+        let world = &self.world;
         let (client, until) = (Client::start(world, Policy::PLAIN), world.now() + ms(10_000));
         let mut got = 0;
         while got < PAGES as usize {
-            require(world, world.now() < until, format!("only {got} pages are back: {audit:?}"));
+            require(world, world.now() < until, format!("only {got} pages are back"));
             got += self.grab(&client, PAGES as usize).await;
             world.sleep(ms(100)).await;
         }

@@ -37,11 +37,10 @@ pub(super) fn scenarios(seed: u64, rng: &Rng, sizes: &[usize]) -> Vec<Scenario> 
         let geometry = Geometry {
             pages: rng.within(6..=24) as u32,
             batch: rng.within(1..=4) as u32,
-            seats,
             parcel_slots: rng.pick(&[3, 12, 24, 40]),
             ..own.geometry
         }
-        .with_wardens_seat();
+        .with_seats(seats);
         let Scenario { wake_period, drift, lockstep, .. } = fleet;
         Scenario {
             geometry,

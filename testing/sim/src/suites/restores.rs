@@ -63,7 +63,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     let mut scenarios = vec![scenario; servers];
     if script == 0 {
-        scenarios[OLD].geometry.seats = 1;
+        scenarios[OLD].geometry = scenarios[OLD].geometry.with_seats(1);
     }
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;

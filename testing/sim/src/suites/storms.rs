@@ -89,7 +89,7 @@ pub(super) fn run_with_stalled_workers(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
     let (mut scenario, mut storm) = (scenario(seed, &rng), storm(&rng));
     (scenario.worker_stalls, scenario.clients) = (30, scenario.clients.max(2));
-    scenario.geometry.seats = scenario.geometry.seats.max(8);
+    scenario.geometry.seats = scenario.geometry.seats.max(8 + 1);
     storm.kinds.extend([Kind::Close, Kind::Pause, Kind::StallData, Kind::Reset]);
     unleash(storm, scenario, traced)
 }
@@ -246,7 +246,7 @@ fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<Tar
         // Cleaners that come back to a seat which has a new holder.
         8 if rng.percent(50) => {
             (storm.length, storm.kinds, scenario.voters) = (ms(20_000), vec![Kind::Crash], 3);
-            scenario.geometry.seats = scenario.clients as u32;
+            scenario.geometry = scenario.geometry.with_seats(scenario.clients as u32);
             scenario.geometry.quarantine = ms(4_000);
             ("clean", 2..=2, Kind::Pause, 4_500..=7_000, 3)
         }

@@ -1,11 +1,10 @@
-//! Which of a server's places a group may take. A repair needs one for the indexes, and one for each group that has
-//! no share on the new copy's server.
+//! Which of a server's places a group may take.
 //!
-//! Only the first is kept in advance, since keeping the others would refuse groups for which the pool has room. But a
-//! repair that has found the server full gets the next free place.
+//! Clients get a share only while the server has fewer than its `client_groups`. The other places are kept for repairs
+//! and drains, which need one for the indexes, and one for each group that has no share on the new copy's server.
 
 use super::{Leader, Post};
-use keelring_protocol::layout::{Copies, GroupId};
+use keelring_protocol::layout::{Copies, GroupId, Layout};
 use keelring_protocol::map::groups::INDEXES;
 use keelring_protocol::planted;
 
@@ -15,26 +14,19 @@ impl Leader {
         &self,
         post: &Post,
         group: GroupId,
-        copies: Copies,
+        _: Copies,
     ) -> Option<u32> {
-        let (server, all) = (post.conn.server, post.conn.layout.groups);
+        let (server, Layout { groups: all, client_groups, .. }) =
+            (post.conn.server, post.conn.layout);
         self.read_groups(|groups| {
             let has_share = |id| groups.get(id).is_some_and(|it| it.shares.contains_key(&server));
-            let (indexes, taken) = (groups.named(INDEXES), groups.holders(server).count());
-            if has_share(group) || indexes == Some(group) {
-                return (has_share(group) || taken < all as usize).then_some(all);
-            }
-            let needs_index = !indexes.is_some_and(has_share)
-                && (copies == Copies::Two
-                    || groups.living().any(|it| !it.1.exposure.pairs.is_empty()))
-                && !planted!("clients-take-the-place-of-the-indexes");
-            let places = all.saturating_sub(needs_index.into());
-
-            let (mut waiting, lacking) = (post.turned_away.borrow_mut(), self.lacking.borrow());
+            let mut waiting = post.turned_away.borrow_mut();
             waiting.retain(|&id| groups.get(id).is_some() && !has_share(id));
-            let goes_first = waiting.contains(&group) || planted!("clients-overtake-a-repair");
-            let ahead = waiting.iter().filter(|id| !goes_first && lacking.contains_key(id)).count();
-            (taken + ahead < places as usize).then_some(places)
+            let is_for_mover = waiting.contains(&group) || groups.named(INDEXES) == Some(group);
+            let may_take_any = is_for_mover && !planted!("repair-gets-only-a-clients-place")
+                || planted!("clients-take-the-places-for-repairs");
+            let places = if may_take_any { all } else { client_groups };
+            (has_share(group) || groups.holders(server).count() < places as usize).then_some(places)
         })
     }
 }

@@ -273,8 +273,7 @@ impl<'a, R: Remote> Lookup<'a, R> {
         if doubted.is_empty() || copy.is_guest || copy.name.piece != Name::ROOT {
             return Ok(false);
         }
-        let (address, mut word) =
-            (found.layout.group_word(found.link.sealed().stamp.group()), [0; 8]);
+        let (address, mut word) = (found.layout.group_word(found.stamp.group()), [0; 8]);
         Box::pin(self.remote.read(&[Span { server: copy.server(), address, len: 8 }], &mut word))
             .await?;
         let copies = found.part.pair.map_or(Copies::One, |_| Copies::Two);

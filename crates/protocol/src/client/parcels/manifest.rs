@@ -26,7 +26,7 @@ use arc_swap::ArcSwap;
 use super::lookup::{Finding, Goal, Lookup};
 use super::remote::{FoundPart, LEVELS_MAX, Outcomes, Remote, Sought, Span, layout_of, prepare};
 use super::{Failure, ParcelError, ParcelRef};
-use crate::layout::{Link, Name, PAGE_SIZE, Shelves, Spot};
+use crate::layout::{Link, Name, PAGE_SIZE, Shelves, Slot, Spot};
 use crate::{ServerSet, planted};
 use reading::{Damaged, Reading};
 
@@ -152,11 +152,11 @@ impl Manifest {
         shelves: &Arc<Shelves>,
     ) -> Result<Manifest, Failure> {
         let (mut parts, mut placed) = (Vec::new(), Vec::new());
-        for (number, &(FoundPart { link, ref layout, ref part, body, pointer, .. }, twin)) in
+        for (number, &(FoundPart { link, stamp, ref layout, ref part, body, pointer, .. }, twin)) in
             (0..).zip(found)
         {
             let name = part.head().name(Spot { link, format: 0 });
-            let words = [(layout.slot(link.slot), link.sealed().word()), body];
+            let words = [(layout.slot(link.slot), Slot { stamp, ..link.sealed() }.word()), body];
             let pointer = layout
                 .pointer(link.slot)
                 .zip(pointer)

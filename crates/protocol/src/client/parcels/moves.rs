@@ -18,7 +18,7 @@ use super::ParcelError;
 use super::vacancies::{Reach, find_empty_slots};
 use crate::connection::CasOp;
 use crate::layout::{
-    Extent, GroupId, GroupState, Layout, MOVES_MAX, Part, ShareWord, Slot, SlotState,
+    Extent, GroupId, GroupState, Layout, Link, MOVES_MAX, Part, ShareWord, Slot, SlotState,
 };
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
@@ -137,6 +137,14 @@ pub async fn free(
     conn: &Connection,
     parts: &[SlotRef],
 ) -> Result<Vec<Result<bool, ParcelError>>, Fault> {
+    let mut parts = parts.to_vec();
+    // A claim expects the exact word, and a link lacks the highest bits of its place.
+    if conn.groups_used() > Link::PLACES && !planted!("free-trusts-a-links-place") {
+        let found = seat.keep_during(conn, conn.reread_slots("free.claim", &parts)).await?;
+        for (at, now) in parts.iter_mut().zip(found) {
+            *at = if now == *at { now } else { *at };
+        }
+    }
     let Some(tag) = seat.prepare_to_claim(conn).await? else {
         return Ok(vec![Ok(false); parts.len()]);
     };
@@ -174,22 +182,26 @@ pub async fn free(
         let part = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?;
         let mut pages = part.pages.clone();
         pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
-        let in_page = annexed.map(|((page, _), _)| layout.page(page));
-        Some((pages, in_page.unwrap_or_else(|| layout.part(parts[index].slot)), part))
+        Some((pages, annexed.map(|((page, _), _)| (page, part))))
     };
 
     // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.
     let mut work = WorkList::labelled("free.commit");
     let (mut outcomes, mut contenders) = (Vec::new(), Vec::new());
     for (index, (claim, found)) in claims.into_iter().zip(found).enumerate() {
+        let has_won = replies.word(found) == parts[index].word.word();
         let (found, stamp) = (Slot::from_word(replies.word(found)), claim.word.stamp);
-        outcomes.push(if found.stamp != stamp || found.state == SlotState::Empty {
+        outcomes.push(if found.is_garbled() {
+            Some(Err(ParcelError::Corrupt { server: conn.server }))
+        } else if found.stamp != stamp || found.state == SlotState::Empty {
             Some(Ok(true))
-        } else if found.state != SlotState::Full {
+        } else if !has_won {
             contenders.push(SlotRef { word: found, ..claim });
             Some(Ok(false))
-        } else if let Some((pages, address, part)) = pages_of(index) {
-            seat.deface_after_commit(layout, claim, address, &part);
+        } else if let Some((pages, in_page)) = pages_of(index) {
+            if let Some((page, part)) = in_page {
+                seat.deface_after_commit(layout, claim, page, &part);
+            }
             work.faa(layout.group_pages(stamp.group()), (pages.len() as u64).wrapping_neg());
             seat.claims().taking.push((claim, pages));
             None

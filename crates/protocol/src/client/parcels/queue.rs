@@ -182,10 +182,10 @@ impl PartQueue {
     /// Has the groups counted whose requests a broken session has left.
     fn doubt_counts(&self) {
         for request in self.begun.borrow().iter() {
-            self.recounts.add(match request.work {
-                PartMove::Seal { share, .. } => share.1,
-                PartMove::Free((_, link)) => link.sealed().stamp.group(),
-            });
+            match request.work {
+                PartMove::Seal { share, .. } => self.recounts.add(share.1),
+                PartMove::Free((_, link)) => link.places().for_each(|it| self.recounts.add(it)),
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Failure, ParcelRef};
 use crate::client::transfer::Delay;
-use crate::layout::{Head, Layout, Link, Name, Part, Shelves, Slot, SlotState, Spot};
+use crate::layout::{Head, Layout, Link, Name, Part, Shelves, Slot, SlotState, Spot, Stamp};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// No parcel has more levels of links than this, since that many would name more pages than exist.
@@ -170,6 +170,8 @@ pub(super) struct FoundPart {
     pub layout: Layout,
     /// FULL, unless somebody has begun to free the part.
     pub state: SlotState,
+    /// The stamp in its slot's word.
+    pub stamp: Stamp,
     pub part: Part,
     /// The address of its body, and the word there. That has the checksum and half of the nonce.
     pub body: (u64, u64),
@@ -264,6 +266,10 @@ pub(super) async fn read_parts<R: Remote>(
         let [word, first] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
         let (Slot { state, stamp }, body, at) =
             (Slot::from_word(word), &bytes[8..], &wanted[number]);
+        if (Slot { state, stamp }).is_garbled() && !planted!("garbled-part-is-gone") {
+            found[number] = lack(at, true);
+            continue;
+        }
         let link = Link { stamp: stamp.0, ..at.link };
         let may_be_it = match at.has_stamp {
             true => link == at.link,
@@ -290,7 +296,7 @@ pub(super) async fn read_parts<R: Remote>(
         match layout.decode_part(link.slot, stamp, body) {
             Some(part) if facts(&part) == (at.name, at.len, at.is_guest) => {
                 let (layout, body) = (*layout, (layout.part_at(link.slot, pointer), first));
-                found[number] = Ok(FoundPart { link, layout, state, part, body, pointer });
+                found[number] = Ok(FoundPart { link, layout, state, stamp, part, body, pointer });
             }
             Some(_) => {}
             None => found[number] = lack(at, is_damaged(remote, link, layout).await?),
@@ -333,6 +339,6 @@ async fn is_damaged<R: Remote>(remote: &R, link: Link, layout: &Layout) -> Resul
     remote
         .read_in_turn(vec![(&body_at, &mut body)], (&word_at, &mut word), ServerSet::default())
         .await?;
-    Ok(u64::from_le_bytes(word) == sealed.word()
+    Ok(Slot::from_word(u64::from_le_bytes(word)) == sealed
         && layout.decode_part(link.slot, sealed.stamp, &body).is_none())
 }

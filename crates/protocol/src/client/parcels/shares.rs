@@ -75,27 +75,33 @@ pub(super) async fn read_each(conn: &Connection, numbers: &[u16]) -> Result<Vec<
     Ok(places)
 }
 
-/// Reads the label of each place. One that is not whole is `None`.
+/// Reads the label of each place. One that is missing or not whole is `None`.
 pub async fn read_labels(conn: &Connection, places: &[Place]) -> Result<Vec<Option<Label>>, Fault> {
     let (layout, mut labels) = (&conn.layout, Vec::new());
-    for places in places.chunks(WORK_LIST_VERBS_MAX) {
+    for places in places.chunks(WORK_LIST_VERBS_MAX - 1) {
         let mut work = WorkList::labelled(steps::GROUP_READ);
-        let read = |at: &Place| work.read(layout.group_label(at.number), Label::USED_LEN);
+        let read = |at: &Place| {
+            (u32::from(at.number) < layout.labelled)
+                .then(|| work.read(layout.group_label(at.number), Label::LEN))
+        };
         let reads: Vec<_> = places.iter().map(read).collect();
-        let replies = conn.post(work).await?;
-        let label =
-            |(at, read): (&Place, _)| layout.decode_label(at.word.group, replies.bytes(read));
+        let replies = conn.post_and_read_counters(work).await?;
+        let label = |(at, read): (&Place, Option<_>)| {
+            layout.decode_label(at.word.group, replies.bytes(read?))
+        };
         labels.extend(places.iter().zip(reads).map(label));
     }
     Ok(labels)
 }
 
-/// Adds the WRITE of a label to a work list.
+/// Adds the WRITE of a label to a work list, if the place has room for one.
 pub fn write_label(
     conn: &Connection,
     work: &mut WorkList,
     (group, place): (GroupId, u16),
     label: &Label,
 ) {
-    work.write(conn.layout.group_label(place), &conn.layout.encode_label(group, label));
+    if u32::from(place) < conn.layout.labelled {
+        work.write(conn.layout.group_label(place), &conn.layout.encode_label(group, label));
+    }
 }

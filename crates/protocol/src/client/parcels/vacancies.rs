@@ -199,13 +199,13 @@ async fn add_annex(
     let is_added = Layout::is_marked(replies.word(host_now));
     let (mut work, mut empty) = (WorkList::labelled("annex.open"), Vec::new());
     for (slot, old) in slots.zip(replies.words(words)) {
-        let word = Slot::from_word(if old as u32 == 0 { old } else { 0 });
+        let word = Slot::from_word(if is_empty(old) { old } else { 0 });
         if old != word.word() && !is_added {
             work.cas(layout.slot(slot), old, word.word());
         }
         empty.extend((!is_added || is_empty(old)).then_some(SlotRef { slot, word }));
     }
     work.fence();
-    work.cas(mark, host, Layout::marked(host));
+    work.cas(mark, host, Layout::MARK);
     conn.post(work).await.map(|_| Some((annex, empty)))
 }

@@ -57,15 +57,13 @@ pub(super) struct Observation {
     pub renewed: (Instant, Instant),
     /// The seat's holder word, if we have read that since the seat may last have changed hands.
     pub holder: Option<HolderWord>,
-    /// Whether only a flipped bit can have made the word FENCED, so that its client may be using its pages.
-    pub is_garbled: bool,
 }
 
 impl Observation {
     pub fn first(seat: u16, word: LeaseWord, now: Instant) -> Observation {
         let [unrenewed, silence] = [Duration::ZERO; 2];
         let renewed = (Instant(0), now);
-        Observation { seat, word, unrenewed, silence, renewed, holder: None, is_garbled: false }
+        Observation { seat, word, unrenewed, silence, renewed, holder: None }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
@@ -92,11 +90,7 @@ impl Observation {
         let covered =
             self.word.time_until(word).filter(|it| is_exact(it) && !self.word.may_be_new());
         let Some(covered) = covered else {
-            // Every fence raises the generation.
-            let is_garbled = word.state == SeatState::Fenced
-                && self.word.state != SeatState::Fenced
-                && word.generation == self.word.generation;
-            return Observation { is_garbled, ..Observation::first(self.seat, word, interval.to) };
+            return Observation::first(self.seat, word, interval.to);
         };
         let won = if planted!("late-cas-renews") { Duration::MAX } else { with_drift(covered) };
         let [unrenewed, silence] = [self.unrenewed, self.silence].map(|it| it.saturating_sub(won));
@@ -167,7 +161,6 @@ impl Observation {
             SeatState::Live | SeatState::Resuming | SeatState::Evicted => {
                 Some(if planted!("short-lease") { LEASE * 3 / 4 } else { LEASE })
             }
-            SeatState::Fenced if self.is_garbled => Some(LEASE),
             SeatState::Fenced | SeatState::Reclaiming => {
                 Some(if planted!("slow-second-adoption") { LEASE } else { RECLAIMER_LEASE })
             }
@@ -207,18 +200,6 @@ mod tests {
         let renewed = LeaseWord { heartbeat: word.heartbeat_after(hours), ..word };
         let geometry = Geometry::new(64);
         assert!(!seen.after(renewed, &interval(ms(150), ms(0)), &geometry).is_stale(&geometry));
-    }
-
-    #[test]
-    fn a_fence_that_has_raised_no_generation_gets_a_clients_time() {
-        let (live, geometry) = (LeaseWord::FORMATTED.joined(0).renewed(), Geometry::new(64));
-        let flipped = LeaseWord { state: SeatState::Fenced, ..live };
-        let is_stale_after_a_second = |word| {
-            let scan = |seen: Observation| seen.after(word, &interval(ms(1_000), ms(0)), &geometry);
-            scan(scan(Observation::first(0, live, Instant(0)))).is_stale(&geometry)
-        };
-        let words = [live.next_generation(SeatState::Fenced), flipped];
-        assert_eq!(words.map(is_stale_after_a_second), [true, false]);
     }
 
     #[test]

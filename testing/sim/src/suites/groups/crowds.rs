@@ -129,7 +129,7 @@ play!(
 
 // Many groups expire beside a client on a narrow link. The clients may have every seat.
 // That must cost it neither its lease nor its own group.
-play!("groups/narrow-bystander", "1 server, [64|2] seats, wardens-seat, 128 pages, 16384 slots, steady: [let N 2000 K 1000 T 200s|let N 300 K 125 T 600s];
+play!("groups/narrow-bystander", "1 server, [64|2] seats, 128 pages, 16384 slots, steady: [let N 2000 K 1000 T 200s|let N 300 K 125 T 600s];
     b join 4s; b seal 0; a each $N 1 join 4s; a each $N 30 seal 0; b kbits 8000; wait 3s; b kbits 2000; wait 3s; b kbits $K; wait 12s;
     a each $N 1 leave; wait $T; living 1; b tidy; b unevicted");
 

@@ -159,7 +159,7 @@ play!(
 );
 
 // Running clients hold every seat, so a member has none, and only the wardens' seat can end its group.
-play!("groups/no-seat", "1 server, 3 seats, wardens-seat, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
+play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
     d start; d join 4s; a leave; c leave; wait 20s; a join 4s; a list; a leave; [d leave; lapsing; wait 4s|c join 4s; & c close];
     wait 5s; sealed 1; b:other list; a exit");
 

@@ -87,7 +87,7 @@ play!(
 );
 
 // The part on the other server goes when its root's server is formatted, also while every seat is taken.
-play!("groups/lost-root", "2 servers, [16|3] seats, wardens-seat: b:other visit 1h; c:other visit 1h; a join 1h; a seal 1,0; a seal 0;
+play!("groups/lost-root", "2 servers, [16|3] seats: b:other visit 1h; c:other visit 1h; a join 1h; a seal 1,0; a seal 0;
     wait 3s; wipe 1; wait 5s; sealed 1; a seal 1,0; a exit; wait 9s; sealed 3; c join 1h; c list; c exit");
 
 // A client reaches only a node that has restarted, and that nobody can vouch for. That may have been

@@ -15,7 +15,7 @@ use futures_util::future::{join_all, select};
 use keelring_protocol::Policy;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelError};
-use keelring_protocol::layout::{GroupId, Term};
+use keelring_protocol::layout::{Geometry, GroupId, Term};
 use keelring_verbs::Pending;
 
 use self::runner::Runner;
@@ -85,14 +85,17 @@ pub(super) fn perform(
             "server" | "servers" => servers = count as usize,
             "pages" => scenario.geometry.pages = count,
             "to a batch" => scenario.geometry.batch = count,
-            "seats" => scenario.geometry.seats = count,
+            "seats" => scenario.geometry = scenario.geometry.with_seats(count),
             "slots" => scenario.geometry.parcel_slots = count,
             "s to a lease" => scenario.geometry.lease = Duration::from_secs(count.into()),
             "s to a term" => {
                 scenario.term = Term::at_least(Duration::from_secs(count.into())).expect("a term")
             }
             "disorder" => scenario.disorder = count.into(),
-            "wardens-seat" => scenario.geometry = scenario.geometry.with_wardens_seat(),
+            "old-layout" => {
+                let seats = scenario.geometry.client_seats();
+                scenario.geometry = Geometry { seats, ..scenario.geometry }.upgraded(false);
+            }
             "unheard" => scenario.drops_pleas = true,
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,

@@ -239,6 +239,7 @@ async fn list_roots(
     }
     let mut slots = conn.read_table(steps::PARCEL_READ).await?;
     let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
+    let has_garbled = slots.iter().any(|at| at.word.is_garbled() && at.word.may_be_in(share.place));
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == share.place);
     let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
     for slots in slots.chunks(READS_MAX) {
@@ -262,7 +263,8 @@ async fn list_roots(
     }
     // A part that fails its checksum while its slot stays sealed is damaged, and may be a root.
     let again = conn.reread_slots(steps::PARCEL_READ, &unreadable).await?;
-    let is_corrupt = again.iter().zip(&unreadable).any(|(now, before)| now == before);
+    let is_corrupt =
+        has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
     // Had the group ended meanwhile, these might be the parcels of the place's next group.
     let word = read_place(conn, share.place).await?.word;
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });

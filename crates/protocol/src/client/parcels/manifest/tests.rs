@@ -34,7 +34,7 @@ fn reference(root: Link, nonce: u64) -> ParcelRef {
 impl Servers {
     fn seal(&self, server: u16, part: &Part) -> Link {
         let link = Link { server, slot: layout().table().start, stamp: 0 };
-        let body = layout().encode_part(link.slot, Stamp(0), part);
+        let body = layout().encode_part(link.slot, Stamp::new(0), part);
         self.store(link, layout().part(link.slot), &body);
         self.store(link, layout().slot(link.slot), &link.sealed().word().to_le_bytes());
         link
@@ -205,7 +205,11 @@ fn an_open_annexed_parcel_is_gone_although_its_body_stays_and_its_stamp_has_come
     let seal = |page, nonce| {
         let mut part = Part::new(nonce, LEN, &[]);
         (part.key, _) = (Some(Vec::new()), part.push(0, 3));
-        servers.store(root, layout().page(page), &layout().encode_part(root.slot, Stamp(0), &part));
+        servers.store(
+            root,
+            layout().page(page),
+            &layout().encode_part(root.slot, Stamp::new(0), &part),
+        );
         let pointer = Layout::pointer_to(page, nonce).to_le_bytes();
         servers.store(root, layout().pointer(root.slot).unwrap(), &pointer);
         servers.store(root, layout().slot(root.slot), &root.sealed().word().to_le_bytes());
@@ -223,7 +227,7 @@ fn a_leaf_whose_slot_is_finished_after_its_roots_is_waited_for() {
     let servers = Servers::default();
     let root = seal_across(&servers, 1);
     let state = SlotState::Filling(OwnerTag { seat: 1, generation: 1 });
-    let (leaf, word) = (Link { server: 1, ..root }, Slot { state, stamp: Stamp(0) }.word());
+    let (leaf, word) = (Link { server: 1, ..root }, Slot { state, stamp: Stamp::new(0) }.word());
     servers.store(leaf, layout().slot(leaf.slot), &word.to_le_bytes());
     assert_eq!(servers.load(root, 1).err(), Some(Failure::MOVING));
 }

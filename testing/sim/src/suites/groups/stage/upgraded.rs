@@ -27,7 +27,7 @@ static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
 });
 
 pub(super) fn geometry() -> Geometry {
-    Geometry::new(4096).with_seats(32).with_batch(64)
+    Geometry { seats: 32, ..Geometry::new(4096).with_batch(64) }.upgraded(false)
 }
 
 /// Gives the nodes the old regions, and upgrades them. The first run of that is killed at any point.
