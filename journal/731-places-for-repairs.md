@@ -22,4 +22,4 @@ A place is therefore room, as a page is. No put is refused for the pages that it
 **The cost.** One group fewer on each server of a pool with pairs. The wardens took that place anyway with their first move.
 
 **Tests.** `room/place-for-an-index` and `room/repair-gets-the-next-place`, each with a planted bug. The first passed with its bug while it only demanded copies in two racks, since the leader kept sealing copies that no index named. It now reads after a second outage.
-`repair_stops_at_the_most_groups` still shows the third way.
+Format 13 has ended the third way too, by [a place for every slot](891-a-place-for-every-slot.md).

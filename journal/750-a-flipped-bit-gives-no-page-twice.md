@@ -1,5 +1,7 @@
 # A flipped bit gives no page twice
 
+Format 13 has replaced these guards by [a parity bit](890-words-with-a-parity-bit.md).
+
 **The problem.** Slot, lease and owner words have no checksum. A test on real processes flipped bit 31 of an emptied slot's word.
 The slot was FULL again, its old body still passed its checksum, and a second client got 16 pages of a holder who noticed nothing.
 

@@ -1,9 +1,9 @@
 """Promise 7: a second copy is back within 60 s, while there is room.
 
 Three servers have as many groups as they can hold, each with one small pair. `status` shows their pages and parcel tables
-mostly free. One server dies, and its copies are never replaced.
+mostly free. One server dies, and its copies must be replaced.
 
-Cause: the two servers that are left have places for only two thirds of those groups (journal/731-places-for-repairs.md).
+The two servers that are left need the places that are kept for repairs (journal/891-a-place-for-every-slot.md).
 Control: 90 groups.
 """
 

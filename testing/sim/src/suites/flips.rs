@@ -99,7 +99,7 @@ const LOOKALIKES: [(Word, &[Option<Kind>]); 4] = [
     (Word::WrittenGive, UNHARMED),
     (Word::StarvedTake, UNHARMED),
     (Word::UnseenResumedLease, &[Some(Kind::Pause)]),
-    (Word::Claim { is_give: false, is_committed: false }, &[Some(Kind::Reset)]),
+    (Word::StarvedTake, &[Some(Kind::Reset)]),
 ];
 
 const OWNERS: [(Word, &[Option<Kind>]); 2] = [(Word::Owner, ANY_FATE), (Word::FreeOwner, UNHARMED)];

@@ -25,14 +25,14 @@ play!("room/end-during-a-long-round", "2 servers, 4096 pages, 16 to a batch, 2 s
 play!("room/place-for-an-index", "3 servers: a join 1h; a pair 0,1; a pair 1,2; 5 times a:other% join 1h then a:other% crowded seal 1 then a:other% crowded seal 2;
     down 0 90s; wait 60s; down 1 20s; a within 5s read 0");
 
-// The only server that can take a copy is full. Then one group ends there, and another comes at once.
+// The only server that can take a copy has no place for clients. Then one group ends there, and another comes at once.
 play!("room/repair-gets-the-next-place", "3 servers, steady: let N [#4]; a join 1h; a pair 0,1; 5 times a:other% join 1h then a:other% seal 2; a:last join 1h;
     down 0 90s; wait 20s~21s; a:other0 close; a:last crowded seal 2; whole 10s");
 
 // Every server has all the groups that clients can open, and all seats are taken. Then one is lost, and then another.
 play!("room/repair-among-the-most-groups", "3 servers, 1 seats, [tcp|old-layout], steady: a join 1h; a pair 0,1; 2 times a:x% join 1h then a:x% pair 0,1;
     3 times a:y% join 1h then a:y% pair 1,2; 3 times a:z% join 1h then a:z% pair 0,2; a:late join 1h; a:late crowded seal 2;
-    down 0 120s; whole 60s; wait 10s; down 1 20s; a within 5s read 0");
+    down 0 120s; whole 60s; wait 10s; down 1 20s; a within 5s read 0; wait 60s; a exit");
 
 scene!("room/high-places", 0..2, high_places);
 
@@ -42,12 +42,13 @@ fn high_places(seed: u64, traced: bool) -> Outcome {
     stage::perform(text, seed, traced, false, async move |stage| {
         let (node, place) = (&stage.pool[2].node, (1 + seed as u16 % 2) << 14 | 5);
         let group = stage.members.borrow().values().next().expect("it has joined").id;
-        // The wardens take over a share that they find.
+        // The wardens take over a share that they find, and then doubt that they know all of the group.
         node.set_word(
             node.layout.group_word(place),
             ShareWord::from_word(0).opened(group, Copies::Two).word(),
         );
         node.set_word(node.layout.groups_used(), u64::from(place) + 1);
+        stage.oracle().run(group).may_be_partly_lost = true;
         let steps = "wait 12s; a seal 2; a read 1; a list; a within 5s free 1; a tidy; down 0 40s; whole 35s; wait 5s;
             down 1 10s; a within 5s read 0; wait 60s; a list; a free 0";
         stage.play(steps).await;
