@@ -291,7 +291,12 @@ impl Stage {
             }
             Word::WithdrawnSlot(kind) => emptied(self.break_commit(victim, kind).await).await,
             Word::WrittenGive => self.break_commit(victim, Kind::Crash).await,
-            Word::StarvedTake => take().await,
+            Word::StarvedTake => {
+                let at = take().await;
+                // By then the victim has its pages.
+                world.sleep(ms(5)).await;
+                at
+            }
             Word::Claim { is_give: true, is_committed } => {
                 // A body is written just before its commit.
                 let is_give = |&slot: &u32| self.is_give(slot, is_committed);
