@@ -125,13 +125,20 @@ mod tests {
     use crate::layout::{Geometry, Stamp};
 
     #[test]
-    fn parcels_of_four_pages_can_fill_half_of_any_server_with_no_more_metadata() {
+    fn parcels_of_four_pages_can_fill_half_of_any_server_with_no_more_metadata_than_their_places() {
         let sizes = (0..=29).flat_map(|bits| [1 << bits, (1u32 << bits) / 4 * 3 + 1]);
         for geometry in sizes.chain(1..3_000).map(Geometry::new) {
             geometry.check().unwrap();
             assert!(geometry.parts_max() > geometry.pages / 8, "{geometry:?}");
             let fixed = geometry.with_parcel_slots(geometry.parcel_slots);
-            assert_eq!((fixed.annexes, fixed.metadata_len()), (0, geometry.metadata_len()));
+            let [few, many] = [fixed, geometry].map(|it| Layout::new(it, 0));
+            let places = |at: Layout| at.body(0) - at.group_word(0);
+            assert_eq!(fixed.annexes, 0);
+            assert_eq!(
+                few.part(few.all_slots()) - places(few),
+                many.part(many.all_slots()) - places(many)
+            );
+            assert_eq!(few.page(0) - few.segment(0), many.page(0) - many.segment(0));
         }
     }
 
