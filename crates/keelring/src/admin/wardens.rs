@@ -1,10 +1,10 @@
-//! Looks at a pool's wardens, and removes dead ones.
+//! Looks at a pool's wardens.
 
 use keelring_protocol::council::pleas::PleadedSeat;
-use keelring_protocol::council::{self, NotChanged, Report, WardenList};
+use keelring_protocol::council::Report;
 
 use super::blocking::on_event_loop;
-use crate::runtime::council::{PoolReach, Wardens};
+use crate::runtime::council::Wardens;
 use crate::{ConnectError, Pool, Result};
 
 /// The address of each warden that the pool lists, and what that warden says of itself.
@@ -17,11 +17,4 @@ pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)
 pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).pleaded_seats().await)
-}
-
-/// Tells the other wardens that those at these addresses are dead, and gives the new list.
-pub fn remove_wardens(pool: &Pool, dead: &[String]) -> Result<Result<WardenList, NotChanged>> {
-    pool.check()?;
-    let pool = pool.clone();
-    on_event_loop(async || council::change(&PoolReach::new(move || pool.clone()), dead, &[]).await)
 }
