@@ -18,8 +18,7 @@ const SEAT_LEN: u64 = 4 * 8 + ClientInfo::LEN as u64;
 const SERIALS_LEN: u64 = 8 * Layout::WRITE_SERIALS as u64;
 
 /// The bytes just before the pages: the copies of the map.
-const SETTINGS_LEN: u64 =
-    SettingsWord::BUFFERS as u64 * SettingsWord::BUFFER_LEN as u64 + Layout::ROLL_LEN as u64;
+const SETTINGS_LEN: u64 = SettingsWord::BUFFERS as u64 * SettingsWord::BUFFER_LEN as u64;
 
 /// What an upgraded server keeps of its earlier layout, because references and parts depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -102,14 +102,13 @@ impl PoolSpec {
         let shipped = base(self.pages_per_server);
         let or_s = |shipped, s: Option<u32>| s.map_or(shipped, |s| Duration::from_secs(s.into()));
         let geometry = Geometry {
-            has_grown_groups: true,
             lease: or_s(shipped.lease, self.lease_s),
             quarantine: or_s(shipped.quarantine, self.quarantine_s),
             ..shipped
         };
         let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
         let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
-        self.seats.into_iter().fold(geometry, Geometry::with_seats).with_wardens_seat()
+        self.seats.into_iter().fold(geometry, Geometry::with_seats)
     }
 
     /// The lease in seconds. Redis hears of no process's end, so it has the shortest.
