@@ -1,33 +1,44 @@
-//! An upgrade that is cut at each of its verbs. The regions lie in this process, and time passes at once.
+//! An upgrade that is cut at each of its verbs, and at each call to the wardens. The regions lie in this process, and time passes at once.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_conformance::run;
 use keelring_protocol::admin::{ChangeError, Format, Operator, Wardens, audit};
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::council::Unanswered;
-use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD, Slot, SlotState};
+use keelring_protocol::council::{Unanswered, WardenList};
+use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD};
 use keelring_protocol::{Event, Instant, Runtime, Server};
-use keelring_upgrade::{Unindexed, Upgraded, upgrade};
+use keelring_upgrade::{Log, Options, Upgraded, upgrade, upgraded_geometry};
 use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Replies, ServerHello, Session,
     WorkList,
 };
 
-use super::old_pool::REGIONS;
+use super::old_pool::{self, regions, unpack_logs};
+use super::{format_11, format_12, repairs};
 
-fn layout() -> Layout {
-    Layout::new(Geometry::new(4096).with_seats(32).with_batch(64), 0)
-}
+/// Where the regions of format 7 have the words of their ring and table.
+const SLOT_WORDS: usize = 4096 + 384 * 32;
+
+#[derive(Clone, Default, PartialEq)]
+struct Ledger(BTreeSet<Vec<u8>>);
+impl Ledger { fn answer(&mut self, r: &[u8]) -> Vec<u8> { self.0.insert(r.into()); vec![] } }
 
 /// Some regions, and the faults that await an upgrade of them.
 #[derive(Clone, Default)]
 struct World {
+    /// Each region up to its first page. The layout is that after the upgrade.
     regions: RefCell<Vec<Vec<u8>>>,
+    layout: Option<Layout>,
+    /// The whole regions as they were, for their pages, which no verb may change.
+    pages: Rc<[Vec<u8>]>,
+    logs: Rc<RefCell<Vec<Log>>>,
+    wardens: RefCell<Ledger>,
     /// So many more changes are made. The next is cut, and if it is a WRITE, it tears.
     changes_left: Cell<usize>,
     is_cut: Cell<bool>,
@@ -61,11 +72,14 @@ impl Way {
         }
         let region = &mut world.regions.borrow_mut()[self.1];
         for verb in work.verbs().iter().take_while(|_| !world.is_cut.get()) {
-            let bytes = &mut region[verb.address as usize..];
-            if !matches!(verb.op, Op::Read { .. }) {
-                world.is_cut.set(world.changes_left.get() == 0);
-                world.changes_left.update(|left| left.saturating_sub(1));
+            let at = verb.address as usize;
+            if let (Op::Read { len }, true) = (verb.op, at >= region.len()) {
+                replies.extend_from_slice(&world.pages[self.1][at..][..len as usize]);
+                continue;
+            } else if !matches!(verb.op, Op::Read { .. }) {
+                world.count_a_change();
             }
+            let bytes = &mut region[at..];
             match verb.op {
                 Op::Read { len } => replies.extend_from_slice(&bytes[..len as usize]),
                 Op::Write { len } => {
@@ -91,7 +105,7 @@ impl Way {
 
 impl Session for Way {
     fn server_hello(&self) -> ServerHello {
-        let (region_len, place) = (REGIONS[self.1].len() as u64, self.1 as u64);
+        let (region_len, place) = (self.0.pages[self.1].len() as u64, self.1 as u64);
         let (uptime, started_at) = (Duration::ZERO, Duration::ZERO);
         ServerHello {
             region_len,
@@ -146,23 +160,50 @@ impl Runtime for World {
 
 impl Wardens for World {
     fn have_a_leader(&self) -> Pending<'_, bool> {
-        Box::pin(ready(false))
+        Box::pin(ready(true))
     }
 
-    fn call<'a>(&'a self, _: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
-        Box::pin(ready(Err(Unanswered::NoWarden)))
+    /// The cut loses either the request or the reply.
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        let reply = self.count_a_change().then(|| self.wardens.borrow_mut().answer(request));
+        Box::pin(ready(reply.filter(|_| self.count_a_change()).ok_or(Unanswered::NoWarden)))
     }
 }
 
 impl World {
-    /// The regions of format 7 without their pages, which no verb may touch.
-    fn old() -> Rc<World> {
-        let regions = REGIONS.iter().map(|it| it[..layout().page(0) as usize].to_vec());
-        Rc::new(World { regions: RefCell::new(regions.collect()), ..World::default() })
+    fn of(folder: &str) -> Rc<World> {
+        let (pages, mut logs) = (regions(folder), Vec::new());
+        let is_of_12 = pages[0][8] == 12;
+        let sizes = Geometry { seats: 32 + u32::from(is_of_12), ..Geometry::new(4096).with_batch(64) };
+        let layout = Layout::new(upgraded_geometry(sizes, is_of_12), 0);
+        if folder != old_pool::FOLDER {
+            let dir = tempfile::tempdir().unwrap();
+            unpack_logs(folder, &dir.path().join("old"));
+            let files = Command::new("find").arg(dir.path()).args(["-name", "*.redb"]).output().unwrap();
+            let files = String::from_utf8(files.stdout).unwrap();
+            logs.extend(files.lines().map(|it| Log::read(&std::fs::read(it).unwrap()).unwrap()));
+        }
+        let regions = RefCell::new(pages.iter().map(|it| it[..layout.page(0) as usize].to_vec()).collect());
+        Rc::new(World { regions, layout: Some(layout), pages: pages.into(), logs: Rc::new(logs.into()), ..World::default() })
     }
 
-    fn of_format_11() -> Rc<World> {
-        Rc::new(World { regions: super::format_11::REGIONS.to_vec().into(), ..World::default() })
+    fn old() -> Rc<World> {
+        World::of(old_pool::FOLDER)
+    }
+
+    fn of_each_format() -> [Rc<World>; 3] {
+        [old_pool::FOLDER, format_11::FOLDER, format_12::FOLDER].map(World::of)
+    }
+
+    fn layout(&self) -> Layout {
+        self.layout.unwrap()
+    }
+
+    /// Says whether the run goes on.
+    fn count_a_change(&self) -> bool {
+        self.is_cut.update(|is_cut| is_cut || self.changes_left.get() == 0);
+        self.changes_left.update(|left| left.saturating_sub(1));
+        !self.is_cut.get()
     }
 
     fn way(self: &Rc<World>, server: usize) -> Way {
@@ -173,15 +214,15 @@ impl World {
     fn overtake(self: &Rc<World>) {
         self.upgrade(usize::MAX).unwrap();
         for region in &mut *self.regions.borrow_mut() {
-            region[layout().lease_word(0) as usize..layout().slot(layout().slots()) as usize]
-                .fill(7);
+            let layout = self.layout();
+            region[layout.lease_word(0) as usize..layout.slot(layout.slots()) as usize].fill(7);
         }
         self.used.replace(self.metadata());
     }
 
     /// All but the format word, which a late run may put under review.
     fn metadata(&self) -> Vec<Vec<u8>> {
-        let rest = SETTINGS_WORD as usize..layout().page(0) as usize;
+        let rest = SETTINGS_WORD as usize..;
         self.regions
             .borrow()
             .iter()
@@ -211,23 +252,24 @@ impl World {
     }
 
     fn upgrade(self: &Rc<World>, changes: usize) -> Result<Upgraded, ChangeError> {
-        self.operate(changes, async |operator| upgrade(operator, &[], Unindexed::Refuse).await)
+        let options = Options { wardens: WardenList::new(["warden:1".into()]), ..Options::default() };
+        let logs = async || self.logs.borrow().clone();
+        self.operate(changes, async |operator| upgrade(operator, &options, logs).await)
     }
 
-    /// Each slot's word.
-    fn slots(&self, server: usize) -> Vec<Slot> {
-        let words =
-            &self.regions.borrow()[server][layout().slot(0) as usize..layout().owner(0) as usize];
-        words.as_chunks().0.iter().map(|word| Slot::from_word(u64::from_le_bytes(*word))).collect()
+    /// The state of each slot in a region of format 7, from 0 for empty to 3 for taking.
+    fn old_slots(&self, server: usize) -> Vec<u8> {
+        let words = &self.regions.borrow()[server][SLOT_WORDS..][..8 * self.layout().all_slots() as usize];
+        words.chunks(8).map(|word| word[3] >> 6).collect()
     }
 }
 
 /// Cuts one run at each change, and the next somewhere else. The third must leave what a single run does.
-fn cut_everywhere(old: &World, keeps_ledgers: bool) -> Upgraded {
+fn cut_everywhere(old: &World) -> Upgraded {
     let whole = Rc::new(old.clone());
     let done = whole.upgrade(usize::MAX).unwrap();
     let changes = usize::MAX - whole.changes_left.get();
-    for server in (0..4).filter(|_| !keeps_ledgers) {
+    for server in 0..4 {
         let found = run(async { audit(&whole.server(server).open().await?, &mut |_, _| {}).await })
             .unwrap();
         assert!(found.is_sound() && found.free + found.sealed == 4096, "{found:?}");
@@ -236,20 +278,24 @@ fn cut_everywhere(old: &World, keeps_ledgers: bool) -> Upgraded {
         let world = Rc::new(old.clone());
         assert!(world.upgrade(cut).is_err());
         for server in 0..4 {
-            let format = Format { geometry: layout().geometry, shuffle: None, force: false };
+            let format = Format { geometry: old.layout().geometry, shuffle: None, force: false };
             let node = world.server(server);
             assert!(
                 run(keelring_protocol::admin::format_alone(&node, &format)).is_err()
                     && !world.is_cut.get()
             );
             match run(node.open()) {
-                Ok(_) => assert!(world.regions.borrow()[server] == whole.regions.borrow()[server]),
+                Ok(_) => {
+                    assert!(world.regions.borrow()[server] == whole.regions.borrow()[server]);
+                    assert!(world.wardens == whole.wardens, "{cut}: the wardens lack the pool");
+                }
                 Err(why) => assert!(why.to_string().contains("`keelring upgrade`"), "{cut}: {why}"),
             }
         }
         _ = world.upgrade(cut * 7919 % changes);
         world.upgrade(usize::MAX).unwrap_or_else(|why| panic!("after a cut at {cut}: {why:?}"));
         assert!(world.regions == whole.regions, "a cut at {cut} of {changes} has left a trace");
+        assert!(world.wardens == whole.wardens, "a cut at {cut} has left a trace in the log");
     }
     println!("{changes} changes");
     done
@@ -258,26 +304,24 @@ fn cut_everywhere(old: &World, keeps_ledgers: bool) -> Upgraded {
 #[test]
 fn an_upgrade_can_be_cut_at_any_verb_and_run_again() {
     let old = World::old();
-    let claims = (0..4).flat_map(|server| (0..).zip(old.slots(server)));
-    let claims = claims.filter(|(_, word)| word.owner_tag().is_some());
-    let kinds = BTreeSet::from_iter(
-        claims.map(|(slot, word)| (slot < layout().slots(), word.is_filling())),
-    );
+    let claims = (0..4).flat_map(|server| (0..).zip(old.old_slots(server))).filter(|it| it.1 % 2 == 1);
+    let kinds = BTreeSet::from_iter(claims.map(|(slot, state)| (slot < old.layout().slots(), state)));
     assert_eq!(kinds.len(), 4, "the pool was stopped in takes, gives, seals and frees");
-    assert_eq!(cut_everywhere(&old, false).partly_lost, ["scarred".into()].into());
+    assert_eq!(cut_everywhere(&old).partly_lost, ["scarred".into()].into());
 }
 
 #[test]
 fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
-    let (old, layout) = (World::old(), layout());
-    let table = (0..).zip(old.slots(3)).skip(layout.slots() as usize);
-    for (slot, _) in table.filter(|(_, word)| word.state == SlotState::Full) {
+    let old = World::old();
+    let layout = old.layout();
+    let table = (0..).zip(old.old_slots(3)).skip(layout.slots() as usize);
+    for (slot, _) in table.filter(|&(_, state)| state == 2) {
         old.regions.borrow_mut()[3][layout.part(slot) as usize] ^= 1;
     }
-    old.regions.borrow_mut()[1]
-        [layout.segment(0) as usize..layout.segment(layout.segments) as usize]
-        .fill(7);
-    let partly_lost = cut_everywhere(&old, false).partly_lost;
+    // The ledgers of format 7 lie between the names of 68 groups and 240 KiB of settings.
+    let names_end = layout.part(layout.all_slots()) + 72 * 68;
+    old.regions.borrow_mut()[1][names_end as usize..layout.page(0) as usize - (240 << 10)].fill(7);
+    let partly_lost = cut_everywhere(&old).partly_lost;
     assert!(
         partly_lost.contains("kept")
             && partly_lost.contains("cut")
@@ -287,15 +331,40 @@ fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
 
 #[test]
 fn an_upgrade_of_format_11_can_be_cut_at_any_verb_and_run_again() {
-    assert_eq!(cut_everywhere(&World::of_format_11(), true).servers, [0, 1, 2, 3]);
+    for folder in [format_11::FOLDER, repairs::MISSED] {
+        let done = cut_everywhere(&World::of(folder));
+        assert!(done.servers == [0, 1, 2, 3] && done.partly_lost.is_empty(), "{done:?}");
+    }
+}
+
+#[test]
+fn an_upgrade_of_format_12_can_be_cut_at_any_verb_and_run_again() {
+    for folder in [format_12::FOLDER, format_12::ANNEXED] {
+        let done = cut_everywhere(&World::of(folder));
+        assert!(done.servers == [0, 1, 2, 3] && done.partly_lost.is_empty(), "{done:?}");
+    }
+}
+
+#[test]
+fn until_a_server_is_published_the_regions_alone_can_give_wiped_wardens_the_pool() {
+    let old = World::of(format_12::FOLDER);
+    let whole = Rc::new(World::clone(&old));
+    whole.upgrade(usize::MAX).unwrap();
+    // Each server is published by three CASes.
+    let (changes, world) = (usize::MAX - whole.changes_left.get(), old);
+    assert!(world.upgrade(changes - 4 * 3).is_err() && world.wardens.take() == *whole.wardens.borrow());
+    world.logs.take();
+    world.upgrade(usize::MAX).unwrap();
+    assert!(world.regions == whole.regions && world.wardens == whole.wardens);
 }
 
 #[test]
 fn a_run_that_is_overtaken_at_any_point_changes_nothing_under_the_new_holders() {
-    for old in [World::old(), World::of_format_11()] {
+    for old in World::of_each_format() {
         let world = Rc::new(World::clone(&old));
         for stall in 0.. {
             world.regions.borrow_mut().clone_from(&old.regions.borrow());
+            world.wardens.take();
             world.lists_left.set(Some(stall));
             _ = world.upgrade(usize::MAX);
             if world.lists_left.take().is_some() {
@@ -315,9 +384,8 @@ fn a_run_that_is_overtaken_at_any_point_changes_nothing_under_the_new_holders() 
 #[test]
 fn a_late_cas_of_an_earlier_run_leaves_a_finished_upgrade_finished() {
     let mut tried = 0;
-    for (cut, old) in (0..16).flat_map(|cut| [World::old, World::of_format_11].map(|it| (cut, it)))
-    {
-        let world = old();
+    for (old, cut) in World::of_each_format().iter().flat_map(|it| (0..16).map(move |cut| (it, cut))) {
+        let world = Rc::new(World::clone(old));
         assert!(world.upgrade(cut).is_err());
         let Some((server, address, expect, swap)) = world.cut_cas.get() else { continue };
         world.upgrade(usize::MAX).unwrap();
@@ -328,7 +396,7 @@ fn a_late_cas_of_an_earlier_run_leaves_a_finished_upgrade_finished() {
         assert_eq!(world.upgrade(usize::MAX).unwrap(), Upgraded::default());
         tried += 1;
     }
-    assert!(tried >= 16);
+    assert!(tried >= 24);
 }
 
 #[test]
