@@ -1,6 +1,6 @@
 # 530. An upgrade is a format around the parts
 
-**Status:** adopted, in [`admin/upgrade`](../crates/upgrade/src/lib.rs).
+**Status:** adopted, in [`crates/upgrade`](../crates/upgrade/src/lib.rs). [900](900-one-upgrade-for-three-formats.md) replaces "The groups" and "From format 11".
 
 ## The problem
 

@@ -32,8 +32,8 @@ impl FormatWord {
     /// A claim has a fixed tag, and below the tag a count of so many bits.
     const CLAIM_BITS: u32 = 40;
     const CLAIM_TAG: u64 = 0xf0_4a7d;
-    const UPGRADE_TAG: u64 = 0xf0_4a7e;
-    const CONVERSION_TAG: u64 = 0xf0_4a7f;
+    /// The two tags in between were those of upgrades to earlier formats.
+    const UPGRADE_TAG: u64 = 0xf0_4a80;
 
     /// The word while a formatter looks whether the format with this id is in use. The nonce tells
     /// one formatter's review from another's.
@@ -59,17 +59,7 @@ impl FormatWord {
 
     /// Whether an upgrade has claimed the region, and has not finished.
     pub fn is_upgrade(self) -> bool {
-        self.0 >> Self::CLAIM_BITS == Self::UPGRADE_TAG || self.is_conversion()
-    }
-
-    /// The word of an upgrade that keeps the ring and the ledgers, and must never be finished by one that does not.
-    pub fn conversion(count: u64) -> FormatWord {
-        FormatWord(Self::CONVERSION_TAG << Self::CLAIM_BITS).with_count(count)
-    }
-
-    /// Whether this is such a word.
-    pub fn is_conversion(self) -> bool {
-        self.0 >> Self::CLAIM_BITS == Self::CONVERSION_TAG
+        self.0 >> Self::CLAIM_BITS == Self::UPGRADE_TAG
     }
 
     /// The claim of the same kind that has this count.

@@ -116,6 +116,7 @@ impl Session for Way {
             uptime,
             started_at,
             keep_alive: true,
+            level: keelring_verbs::Level::NEWEST,
         }
     }
 
