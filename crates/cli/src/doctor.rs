@@ -5,7 +5,6 @@ mod pleas;
 mod rdma;
 mod wardens;
 
-use std::collections::BTreeMap;
 use std::net::ToSocketAddrs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -155,15 +154,11 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
         report.check(false, finding, "start `keelring warden`");
     }
     for error in &now.missed {
-        if let Error::Unusable { reason: Unusable::Replaced | Unusable::OtherFounding, .. } = error
-        {
+        if let Error::Unusable { reason: Unusable::Replaced | Unusable::OtherHistory, .. } = error {
             report.fail(error.to_string());
         }
     }
-    // Once a warden has run, the file's limits no longer count.
-    if now.is_founded && now.settings.is_fixed() {
-        report.compare_limits(file, now);
-    }
+
     for server in now.strangers(file) {
         report.fail(not_a_member(server, &file.servers[server]));
     }
@@ -206,17 +201,6 @@ impl Report {
     fn fail(&mut self, why: String) {
         self.text += &format!("\n  FAIL  {why}");
         self.failures += 1;
-    }
-
-    fn compare_limits(&mut self, file: &Pool, now: &Configuration) {
-        let limits = now.settings.limits().map(|(pattern, limit)| (pattern.to_owned(), limit));
-        let advice = "set them with `keelring limit` if the file is right, and otherwise run \
-                      `keelring limit --save`";
-        if file.limits == limits.collect::<BTreeMap<_, _>>() {
-            self.check(true, "the pool file has the same limits as the pool".into(), "");
-        } else {
-            self.fail(format!("the pool was formatted without this file's limits; {advice}"));
-        }
     }
 
     fn examine(

@@ -1,7 +1,5 @@
 //! `keelring format` makes every page of a server free.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format};
 use keelring::{Error, Pool, Unusable};
@@ -12,8 +10,6 @@ use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::in_waves;
 use crate::shape::{Reference, Shape, reference_geometry};
 
-const TAKEOVER_TIME: Duration = Duration::from_secs(5);
-
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -21,9 +17,7 @@ pub struct Args {
     /// Destroy a pool that is in use, or whatever else a region holds
     #[arg(long)]
     force: bool,
-    /// Found the pool, which lives on no server that the pool file lacks. The very file that `init` wrote needs no flag
-    #[arg(long)]
-    new: bool,
+
     #[command(flatten)]
     shape: Shape,
     // A benchmark then sees an aged pool. It is off by default, because it doubles the format's time.
@@ -40,13 +34,12 @@ pub fn run(args: Args) -> Result<()> {
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
     let (now, servers) = args.servers.load()?;
-    // The force is meant for one region, but a new founding would cost all the others too.
+    // The force is meant for one region, but a new pool would cost all the others too.
     ensure!(
         !(args.force && now.awaits_upgrade()) || servers.len() == now.pool.numbers().count(),
         "the pool awaits its upgrade; run `keelring upgrade`, or destroy all of it without --server"
     );
-    let mut pool = now.pool;
-    pool.is_new |= args.new;
+    let pool = now.pool;
     let reference = reference_geometry(&pool, &servers);
     let size = pool.numbers().count();
     let plans =
@@ -60,18 +53,10 @@ pub fn run(args: Args) -> Result<()> {
         Ok(server)
     });
     let formatted = all(outcomes, "those servers are refused until they are formatted again")?;
-    // Wardens that have outlived a power cycle need a moment to take the new regions over.
-    let began = Instant::now();
-    let now = loop {
-        let now = admin::configuration(&pool)?;
-        match formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
-            None => break now,
-            Some(_) if began.elapsed() < TAKEOVER_TIME => std::thread::sleep(TAKEOVER_TIME / 50),
-            Some((server, why)) => bail!(
-                "another format ran at the same time, and server {server} cannot be used: {why}"
-            ),
-        }
-    };
+    let now = admin::configuration(&pool)?;
+    if let Some((server, why)) = formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
+        bail!("another format ran at the same time, and server {server} cannot be used: {why}");
+    }
     if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
         warn_of_missed(&now);
     }

@@ -117,10 +117,7 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
 /// If we have no old key, they must have none either, and each warden must be heard to that effect.
 fn examine(pool: &Pool) -> Result<(String, bool)> {
     let now = admin::configuration(pool)?;
-    let asked = match now.settings.is_fixed() && admin::wardens(pool)?.is_empty() {
-        true => Err(keelring::Invalid::NoWarden.into()),
-        false => admin::request_key_reload(pool),
-    };
+    let asked = admin::request_key_reload(pool);
     // A pool with no formatted server has no clients to ask.
     if let (Err(error), true) = (asked, now.is_founded) {
         eprintln!("warning: the clients were not asked to read their keys again: {error}");

@@ -22,6 +22,7 @@ mod nodes;
 mod output;
 mod parallel;
 mod program;
+mod recover;
 mod reference;
 mod scratch;
 mod server;
@@ -81,6 +82,8 @@ pub enum Command {
     Group(group::Args),
     /// Add a server to a running pool, drain one, or remove one
     Server(server::Args),
+    /// Rebuild the wardens' log from the servers, if their disks have gone back or are lost
+    Recover(recover::Args),
     /// Change the pool's key while it runs
     Key(key::Args),
     /// Mount a directory whose files live in the pool, until Ctrl-C
@@ -116,6 +119,7 @@ impl Command {
             Command::Evict(args) => evict::run(args),
             Command::Group(args) => group::run(args),
             Command::Server(args) => server::run(args),
+            Command::Recover(args) => recover::run(args),
             Command::Key(args) => key::run(args),
             Command::Scratch(args) => scratch::run(args),
             Command::Upgrade(args) => upgrade::run(args),

@@ -13,7 +13,7 @@ use keelring_protocol::admin::Operator;
 use keelring_protocol::admin::format::{Format, RegionSurvey};
 use keelring_protocol::base::timing::{LEASE, MISPLACED_LEASES, with_drift};
 use keelring_protocol::layout::Geometry;
-use keelring_protocol::map::{Command, FormatRecord, Revision};
+use keelring_protocol::map::{Command, FormatRecord};
 use keelring_protocol::{Server, Unusable, planted};
 
 /// What the leader has made of a server that came up blank.
@@ -97,16 +97,12 @@ pub(super) async fn revive(
     if !map.lists(server) || map.latest_format_id(server) != replaces {
         return Ok(None);
     }
-    let formatting = async {
-        // The first session may have lapsed while we waited for the wardens.
-        let survey = first.again(node).await?;
-        let format = Format { geometry, shuffle: None, force: false };
-        survey.format(node, &format, &map, Revision::default(), false).await
+    // The first session may have lapsed while we waited for the wardens.
+    let (survey, lifetime) = (first.again(node).await.map_err(blame)?, hello.lifetime);
+    let record = async |format| {
+        operator.commit(Command::Formatted { server, replaces, format, geometry, lifetime }).await
     };
-    let format = FormatRecord::new(&formatting.await.map_err(blame)?, hello);
-
-    // A crash here leaves a format that lends nothing, and that the next leader records.
-    let lifetime = hello.lifetime;
-    operator.commit(Command::Formatted { server, replaces, format, geometry, lifetime }).await?;
+    let format = Format { geometry, shuffle: None, force: false };
+    survey.format(node, &format, &map, false, record).await.map_err(blame)??;
     Ok(Some(Revival::Formatted))
 }

@@ -461,7 +461,7 @@ fn a_double_hold_between_machines_is_caught() {
             let read = work_list_of(|work| work.read(0, HEADER_LEN));
             Header::decode(&session(server).await.post(read).await.unwrap().0).unwrap()
         };
-        let forged = Header { founding: header(0).await.founding, ..header(1).await }.encode();
+        let forged = Header { history: header(0).await.history, ..header(1).await }.encode();
         session(1).await.post(work_list_of(|work| work.write(0, &forged))).await.unwrap();
     });
     let twin_file = fixture.0.path().join("twin.toml");

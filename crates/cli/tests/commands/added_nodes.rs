@@ -61,7 +61,7 @@ fn an_added_server_has_its_mark_at_once() {
     with_spares(|[_, file], [added, _]| {
         succeeds(&file, &format!("server add {added}"));
         let pool = Pool::load(&file).unwrap();
-        assert_ne!(tamper(&pool, 1, |work| work.read_word(Layout::CLOSE_WORD)), [0; 8]);
+        assert_ne!(tamper(&pool, 1, |work| work.read_word(Layout::MARK_WORD)), [0; 8]);
     });
 }
 

@@ -13,7 +13,7 @@ use keelring_protocol::planted;
 impl Leader {
     pub(super) async fn close(&self, mut closing: Closing) -> Result<Closed, Deposed> {
         self.await_rebuilding().await?;
-        if closing.founding != self.map().founding && !planted!("close-reaches-a-later-pool") {
+        if closing.history != self.map().history && !planted!("close-reaches-a-later-pool") {
             closing.name.clear();
         }
         let closing = self.read_groups(|it| it.describe(closing));
@@ -23,7 +23,7 @@ impl Leader {
         if self.read_groups(|it| it.is_open(&closing)) {
             self.change_groups(Change::Close(closing.clone())).await?;
         }
-        let due = self.mark_of_groups();
+        let due = self.last_decision();
         let look = || {
             let mut remains = Vec::new();
             for id in [closing.group, closing.group.ghost()] {

@@ -21,7 +21,7 @@ impl Leader {
         let _turn = self.evictions.take().await;
         self.wait(PAUSE, || self.unfenced(client).is_empty()).await;
         match &self.unfenced(client)[..] {
-            [] => self.leadership.commit(order).await,
+            [] => self.commit(order).await,
             servers => Ok(Err(format!(
                 "the pool remembers only {EVICTIONS_MAX} evictions, and servers {servers:?} may have \
                  missed all of those; start or remove these servers, and run this again"

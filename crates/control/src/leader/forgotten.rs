@@ -43,6 +43,6 @@ fn leaving(groups: &Groups) -> Option<Attendance> {
 }
 
 fn attendance(client: u64, ticket: u64, stay: Stay) -> Attendance {
-    let (name, call, joins, homes, renews) = Default::default();
-    Attendance { client, name, ticket, call, stay, joins, homes, renews }
+    let (name, call, joins, lease) = Default::default();
+    Attendance { client, name, ticket, call, stay, joins, lease }
 }

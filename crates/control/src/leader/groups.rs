@@ -32,9 +32,9 @@ impl Leader {
     }
 
     pub(super) async fn change_groups(&self, change: Change) -> Result<(), Deposed> {
-        let before = self.read_groups(Groups::decided);
-        _ = self.leadership.commit(Order { nonce: 0, command: Command::Groups(change) }).await?;
-        if self.read_groups(Groups::decided) != before {
+        let before = self.last_decision();
+        _ = self.commit(Order { nonce: 0, command: Command::Groups(change) }).await?;
+        if self.last_decision() != before {
             self.posts.borrow().values().for_each(|post| post.unmarked.notify());
         }
         Ok(())
@@ -55,7 +55,7 @@ impl Leader {
 
     /// Gives the servers that answer the time to show their shares.
     pub(super) async fn await_surveys(&self) {
-        let patience = self.adopted_at.get() + PAUSE - self.now();
+        let patience = self.current_since.get() + PAUSE - self.now();
         self.wait(patience, || self.read_groups(|groups| groups.unsurveyed().is_empty())).await;
     }
 
@@ -102,17 +102,14 @@ impl Leader {
         let id = attendance.client;
         let seen_on = self.presence.borrow_mut().hear((id, attendance.call), self.now());
         self.await_rebuilding().await?;
-        if attendance.joins.iter().any(|(name, _)| self.read_groups(|it| it.may_yet_inherit(name)))
-        {
-            return Err(Deposed);
-        }
+
         let is_new = self
             .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket));
         if is_new {
             let (attendance, random) = (attendance.clone(), self.around.runtime.random(u64::MAX));
             self.change_groups(Change::Attend { attendance, random }).await?;
         }
-        let due = self.mark_of_groups();
+        let due = self.last_decision();
         if !attendance.joins.is_empty() && !self.unmarked(due).is_empty() {
             self.secure(due).await?;
         } else if !is_new {
@@ -132,7 +129,7 @@ impl Leader {
             let (joined, digest) = (attendance.joins.iter().map(joined).collect(), digest(own));
             Ok(Attended {
                 joined,
-                founding: self.map().founding,
+                history: self.map().history,
                 is_full: groups.living().len() >= GROUPS_MAX,
                 ended,
                 digest,
@@ -175,7 +172,7 @@ impl Leader {
                     // A deposed leader must not keep its caller from the next.
                     Ok(false) | Err(_) => self.leadership.confirm().await?,
                 }
-                let unmarked = self.unmarked(self.mark_of_groups());
+                let unmarked = self.unmarked(self.last_decision());
                 if let Some(silent) = unmarked.into_iter().find(|&at| self.post(at).is_none()) {
                     return Ok(Entered::Waits(silent));
                 }
@@ -236,7 +233,11 @@ impl Leader {
         if is_live && opening.from == opening.to {
             return Ok(true);
         } else if !planted!("share-leaves-no-trace") {
-            self.await_marks(self.mark_of_groups()).await?;
+            let due = self.last_decision();
+            self.await_marks(due).await?;
+            if !planted!("share-is-marked-only-elsewhere") {
+                self.await_own_mark(conn.server, due).await?;
+            }
         }
         if is_live {
             self.leadership.confirm().await?;

@@ -1,6 +1,6 @@
 //! The traces by which a cold start knows that the wardens' disks are old.
 //!
-//! A server's *mark* is the serial of a decision about groups, and the server has the map of that time or a later
+//! A server's *mark* names a decision, and the server has the map of that time or a later
 //! one. No decision is confirmed or acted on until half of the servers have its mark and its map. So whoever
 //! reads more than half of the marks finds it. A server that has lost its memory counts as written. It never
 //! counts as read, because its next format leaves it without a mark. `testing/models/marks.pml` checks this.
@@ -17,27 +17,16 @@ use super::shares::Post;
 use keelring_protocol::base::timing::{PAUSE, RECONNECT};
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{ClientId, Layout};
-use keelring_protocol::map::groups::Groups;
 use keelring_protocol::map::{self, Command, Order, Revision};
 use keelring_protocol::{Fault, planted};
 
 /// For how long one answer waits for the marks.
 const MARKING_MAX: Duration = PAUSE.saturating_mul(2);
 
-/// How far the wardens have decided.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Mark {
-    serial: u64,
-    revision: Revision,
-}
-
 impl Leader {
-    pub(super) fn mark_of_groups(&self) -> Mark {
-        Mark { serial: self.read_groups(Groups::decided), revision: Revision::default() }
-    }
-
-    fn latest_mark(&self) -> Mark {
-        Mark { revision: self.map().revision(), ..self.mark_of_groups() }
+    /// The index of the latest decision that must outlast the wardens' disks.
+    pub(super) fn last_decision(&self) -> u64 {
+        self.leadership.state().index()
     }
 
     /// Whether a server has answered with a region that can never show an earlier mark.
@@ -46,10 +35,9 @@ impl Leader {
     }
 
     /// The servers that lack a mark, if they are more than half. Each that answers is given it.
-    pub(super) fn unmarked(&self, due: Mark) -> Vec<usize> {
+    pub(super) fn unmarked(&self, due: u64) -> Vec<usize> {
         let (map, marks, posts) = (self.map(), self.marks.borrow(), self.posts.borrow());
-        let has_it = |it: &Mark| it.serial >= due.serial && it.revision >= due.revision;
-        let lacks = |at: &usize| !marks.get(at).is_some_and(has_it) && !self.has_lost_its_mark(*at);
+        let lacks = |at: &usize| marks.get(at) < Some(&due) && !self.has_lost_its_mark(*at);
         let lacking = Vec::from_iter(map.members().filter(lacks));
         lacking.iter().filter_map(|at| posts.get(at)).for_each(|post| post.unmarked.notify());
         let are_most = 2 * lacking.len() > map.members().count();
@@ -57,13 +45,13 @@ impl Leader {
     }
 
     /// Waits a while until half of the servers have this mark.
-    pub(super) async fn await_marks(&self, due: Mark) -> Result<(), Deposed> {
+    pub(super) async fn await_marks(&self, due: u64) -> Result<(), Deposed> {
         self.wait(MARKING_MAX, || self.unmarked(due).is_empty()).await;
         self.unmarked(due).is_empty().then_some(()).ok_or(Deposed)
     }
 
     /// Waits a while until a decision would outlast the wardens' disks.
-    pub(super) async fn secure(&self, due: Mark) -> Result<(), Deposed> {
+    pub(super) async fn secure(&self, due: u64) -> Result<(), Deposed> {
         self.await_marks(due).await?;
         // A cold start may have read the marks before ours landed.
         self.leadership.confirm().await
@@ -71,7 +59,7 @@ impl Leader {
 
     /// The same for every decision so far, for as long as it takes.
     pub(super) async fn secure_all(&self) -> Result<(), Deposed> {
-        let due = self.latest_mark();
+        let due = self.last_decision();
         while self.secure(due).await.is_err() {
             self.leadership.confirm().await?;
         }
@@ -80,7 +68,7 @@ impl Leader {
 
     /// Commits a change on which the leader itself will act.
     pub(super) async fn decide(&self, order: Order) -> Result<Result<(), String>, Deposed> {
-        let outcome = self.leadership.commit(order).await?;
+        let outcome = self.commit(order).await?;
         self.secure_all().await.map(|()| outcome)
     }
 
@@ -89,12 +77,10 @@ impl Leader {
         if let Command::Evict { client } = order.command {
             // This needs no mark. Its author fences the seats that it reaches, and fails for each server that lacks the ban.
             return self.evict(ClientId(client), order).await;
-        } else if self.map().is_provisional() {
-            return self.obey_provisionally(order).await;
         }
         let needs_marks = match order.command {
-            // The servers themselves show these.
-            Command::Adopt { .. } | Command::Annex { .. } | Command::Formatted { .. } => false,
+            // The region itself shows this, and after a power cut no other could.
+            Command::Formatted { .. } => false,
             // A mark needs a stamped node, and the stamp waits for this.
             Command::Supersede { .. } => false,
             // Every member gets the reservation, and a cold start that finds one waits for them all.
@@ -103,38 +89,55 @@ impl Leader {
             Command::Drain { server, is_draining: true, .. } => self.post(server).is_some(),
             _ => true,
         };
-        let outcome = self.leadership.commit(order).await?;
+        let outcome = self.commit(order).await?;
         if needs_marks && outcome.is_ok() {
-            self.secure(self.latest_mark()).await?;
+            self.secure(self.last_decision()).await?;
         }
         Ok(outcome)
     }
 
+    /// Waits a while until this very session has left a mark. A share is opened only then, since all other servers may
+    /// lose their marks while this one is silent.
+    pub(super) async fn await_own_mark(&self, server: usize, due: u64) -> Result<(), Deposed> {
+        let is_marked = || self.post(server).is_some_and(|it| it.mark.get() >= due);
+        self.post(server).filter(|_| !is_marked()).inspect(|post| post.unmarked.notify());
+        self.wait(MARKING_MAX, is_marked).await;
+        is_marked().then_some(()).ok_or(Deposed)
+    }
+
+    /// Has a region tended that was just formatted, and waits a while for its first mark.
+    pub(super) async fn greet(&self, server: usize) {
+        self.greetings.borrow().get(&server).inspect(|it| it.notify());
+        self.wait(PAUSE, || self.post(server).is_some_and(|it| it.mark.get() > 0)).await;
+    }
+
     /// Raises one server's mark, at first and whenever somebody waits for that.
     pub(super) async fn keep_mark(&self, post: &Post) -> Result<Infallible, Fault> {
-        let (conn, mut word) = (&post.conn, 0);
+        let (conn, mut word, mut published) = (&post.conn, 0, None);
         let told = || self.told.borrow().get(&conn.server).copied();
-        // The server's own map may have news, which must be read before it is replaced.
+        // The tender compares the server with the log first.
         while told().is_none() || self.has_lost_its_mark(conn.server) {
             conn.sleep(RECONNECT / 5).await;
         }
         loop {
             self.expect_current(conn)?;
-            let (mark, map) = (self.latest_mark(), self.map());
-            let published = self.marks.borrow().get(&conn.server).map(|it| it.revision);
-            if told().max(published.filter(|_| word > 0)) < Some(mark.revision)
-                && !planted!("mark-outruns-its-map")
-            {
-                map::publish(conn, &map).await?;
+            let (index, mark, map) =
+                (self.last_decision(), self.leadership.state().mark(), self.map());
+            if told().max(published) < Some(map.revision()) && !planted!("mark-outruns-its-map") {
+                published = Some(map::publish(conn, &map).await?.map.revision());
             }
             // A crash here leaves a decision that is not confirmed, and that the next leader marks.
-            while word < mark.serial {
+            while word != mark {
                 let mut work = WorkList::labelled("close.note");
-                let found = work.cas(Layout::CLOSE_WORD, word, mark.serial);
+                let found = work.cas(Layout::MARK_WORD, word, mark);
                 let found = conn.post(work).await?.word(found);
-                word = if found == word { mark.serial } else { found };
+                if found != word && !self.leadership.state().contains(found) {
+                    self.expect_not_ahead(conn).await?;
+                }
+                word = if found == word { mark } else { found };
             }
-            self.marks.borrow_mut().insert(conn.server, mark);
+            post.mark.set(index);
+            self.marks.borrow_mut().insert(conn.server, index);
             post.unmarked.notified().await;
         }
     }

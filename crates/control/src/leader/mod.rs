@@ -1,29 +1,31 @@
-//! The work of the warden that leads: it adopts the pool, answers commands and members, and tends each server.
+//! The work of the warden that leads: it makes sure that the log is current, answers commands and members, and tends each server.
 //!
 //! A leader that has been deposed may not know it yet. So it acts only on committed facts that stay
 //! true, by commands that name what it saw, and it asks its majority before each stamp and format.
 
-mod adoption;
 mod closes;
+mod cold_start;
 mod evictions;
 mod forgotten;
 mod groups;
+mod log;
 mod marks;
 mod mover;
 mod presence;
+mod recovery;
 mod runs;
 mod shares;
 mod teams;
 mod tending;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::StreamExt;
 use keelring_verbs::Pending;
 
 use keelring_protocol::admin::{Operator, Surroundings};
@@ -34,8 +36,9 @@ use keelring_protocol::council::{
     Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within,
 };
 use keelring_protocol::layout::{ClientId, GroupId};
-use keelring_protocol::map::{Map, Reply, Request, Revision, State};
+use keelring_protocol::map::{Command, Map, Order, Reply, Request, Revision, State};
 use keelring_protocol::{Instant, planted};
+use log::Log;
 use presence::Presence;
 use shares::Post;
 
@@ -46,6 +49,7 @@ const FORMATS_AT_ONCE: usize = 4;
 pub struct Leader {
     leadership: Rc<dyn Leadership<State>>,
     around: Surroundings,
+    log: Log,
     /// The state's map, as it was when it was last needed across an `await`.
     shared_map: RefCell<Rc<Map>>,
     /// For each server that answers, a revision before which it can vouch for nothing.
@@ -56,14 +60,16 @@ pub struct Leader {
     evictions: Rc<Turns>,
     /// The last eviction for which this leader has fenced each server.
     fenced: RefCell<BTreeMap<usize, ClientId>>,
-    /// Is notified when a server has a map that other wardens have made, of another founding.
-    rival_met: Notify,
-    /// When this leader found the pool adopted.
-    adopted_at: Cell<Instant>,
-    /// The servers for which the adoption waits.
-    awaited: RefCell<Vec<usize>>,
-    /// The last mark that this leader has left on each server.
-    marks: RefCell<BTreeMap<usize, marks::Mark>>,
+    recoveries: Rc<Turns>,
+    /// When this leader found the log current, and until then, why it does not.
+    current_since: Cell<Instant>,
+    obstacle: RefCell<Option<String>>,
+    /// The servers that were last found to know more than the log.
+    ahead: RefCell<BTreeSet<usize>>,
+    /// The index of the last mark that this leader has left on each server.
+    marks: RefCell<BTreeMap<usize, u64>>,
+    /// Cuts the pause of each server's tender short.
+    greetings: RefCell<BTreeMap<usize, Rc<Notify>>>,
     posts: RefCell<BTreeMap<usize, Rc<Post>>>,
     presence: RefCell<Presence>,
     /// The pages of each team, by server.
@@ -78,21 +84,25 @@ impl Leader {
     /// A leader that does nothing until it is [run](Office::run).
     pub fn new(leadership: Rc<dyn Leadership<State>>, around: Surroundings) -> Leader {
         let (shared_map, told, warnings, posts, presence, team_counts) = Default::default();
+        let log = Log::new(leadership.state().clone());
         Leader {
-            adopted_at: Cell::new(around.runtime.now()),
+            log,
+            current_since: Cell::new(around.runtime.now()),
             posts,
             presence,
             team_counts,
             lacking: RefCell::default(),
             copied: Cell::default(),
-            awaited: RefCell::default(),
+            obstacle: RefCell::default(),
+            ahead: RefCell::default(),
+            greetings: RefCell::default(),
             marks: RefCell::default(),
             leadership,
             around,
             shared_map,
             told,
             warnings,
-            rival_met: Notify::default(),
+            recoveries: Turns::new(1),
             formats: Turns::new(FORMATS_AT_ONCE),
             evictions: Turns::new(1),
             fenced: RefCell::default(),
@@ -101,7 +111,7 @@ impl Leader {
 
     fn operator(&self) -> Operator<'_> {
         let Surroundings { file, added, dial, runtime, .. } = &self.around;
-        Operator { file, added, dial, wardens: self, runtime: &**runtime, clock: 0 }
+        Operator { file, added, dial, wardens: self, runtime: &**runtime }
     }
 
     fn map(&self) -> Rc<Map> {
@@ -111,6 +121,11 @@ impl Leader {
             (self.around.on_map)(&shared);
         }
         shared.clone()
+    }
+
+    /// Commits a command, or its refusal, so that no late repeat has another outcome.
+    async fn commit(&self, order: Order) -> Result<Result<(), String>, Deposed> {
+        self.log.decide(|state| state.decide(order)).await
     }
 
     fn warn(&self, server: Option<usize>, text: String) {
@@ -127,8 +142,8 @@ impl Leader {
         let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
         loop {
             let wardens = self.leadership.wardens();
-            if wardens != *self.map().wardens() {
-                _ = self.operator().commit(keelring_protocol::map::Command::Wardens(wardens)).await;
+            if wardens.is_later_than(self.map().wardens()) {
+                _ = self.operator().commit(Command::Wardens(wardens)).await;
             }
             let map = self.map();
             for server in map.numbers() {
@@ -143,10 +158,7 @@ impl Leader {
         }
     }
 
-    /// The duties that a provisional map does not allow.
     async fn govern(&self) -> Deposed {
-        self.adopt_until(Leader::has_adopted).await;
-        self.adopted_at.set(self.now());
         let moving = Box::pin(async {
             // The last leader may have died between a commit and its marks.
             match self.secure_all().await {
@@ -155,8 +167,7 @@ impl Leader {
             }
         });
         let timing = pin!(self.keep_time());
-        let duties = select(timing, moving).map(|first| first.factor_first().0);
-        select(duties, pin!(self.follow_foundings())).await.factor_first().0
+        select(timing, moving).await.factor_first().0
     }
 
     async fn sleep(&self, span: std::time::Duration) {
@@ -168,8 +179,12 @@ impl Leader {
 impl Office for Leader {
     fn run(&self) -> Pending<'_, Deposed> {
         Box::pin(async {
-            self.adopt_until(Leader::has_a_map).await;
-            select(pin!(self.tend_all()), pin!(self.govern())).await.factor_first().0
+            let duties = Box::pin(async {
+                self.await_a_current_log().await;
+                self.current_since.set(self.now());
+                select(pin!(self.tend_all()), pin!(self.govern())).await.factor_first().0
+            });
+            select(pin!(self.log.write(&*self.leadership)), duties).await.factor_first().0
         })
     }
 
@@ -181,12 +196,26 @@ impl Office for Leader {
         Box::pin(async {
             let outcome = match decode(request) {
                 Some(Request::Troubles) => return Ok(encode(&self.troubles()?)),
-                _ if !self.has_a_map() => return Err(Deposed),
+                Some(Request::Recover(lost)) => return Ok(encode(&self.recover(lost).await?)),
+                Some(Request::Create(first)) if !self.map().has_servers() => {
+                    let (era, history) = (self.era(), 1 + self.around.runtime.random(u64::MAX));
+                    self.log.decide(|state| state.create(*first, history, &era)).await.map(Ok)?
+                }
+                // Wardens that have no pool say so, and refuse every command.
+                Some(Request::Read | Request::Commit(_)) if !self.map().has_servers() => {
+                    self.leadership.confirm().await?;
+                    let is_read = matches!(decode(request), Some(Request::Read));
+                    is_read.then_some(()).ok_or(Map::NO_POOL.into())
+                }
+                _ if !self.is_current() => return Err(Deposed),
                 Some(Request::Read) if planted!("deposed-leader-answers") => Ok(()),
-                Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
+                Some(Request::Read | Request::Create(_)) => {
+                    self.leadership.confirm().await.map(Ok)?
+                }
                 Some(Request::Commit(order)) => self.obey(*order).await?,
-                Some(Request::Unreached) => return Ok(encode(&Ok::<_, String>(self.unreached()))),
-                Some(_) if !self.has_adopted() => return Err(Deposed),
+                Some(Request::Unreached) => return Ok(encode(&self.unreached())),
+                Some(Request::Greet(server)) => return Ok(encode(&self.greet(server).await)),
+
                 Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
                 Some(Request::Enter(group, at, copies)) => {
                     return Ok(encode(&self.enter(group, at, copies).await?));

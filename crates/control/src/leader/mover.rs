@@ -179,7 +179,7 @@ impl Mover<'_> {
         let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS
             || !damaged.is_empty();
         // Either these surveys see a pair, or its sealer sees this map and reports the silent server or the shared rack.
-        let uncoverings = leader.read_groups(|it| it.uncoverings);
+        let uncoverings = leader.read_groups(|it| it.uncoverings());
         let is_told = !has_pairs
             || self.sight.map.silent.is_empty()
                 && self.groups(|it| it.exposure.is_exposed()).is_empty()

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelring_protocol::base::timing::{LEASE, RENEWAL};
-use keelring_protocol::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState, Term};
+use keelring_protocol::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState};
 use keelring_protocol::map::Map;
 use keelring_protocol::map::groups::{Comebacks, Group, Groups, PLACEHOLDERS, Tick};
 use keelring_protocol::{Connection, Instant, ServerSet, planted};
@@ -111,8 +111,7 @@ struct Sighting {
     renewed_at: Instant,
     /// Whether it has lost a seat since then.
     has_lost_seat: bool,
-    /// The lease that it has chosen.
-    term: Term,
+
     /// The last round in which it was hidden, and since when it has been, if it still is.
     hidden_at: Instant,
     hidden_since: Option<Instant>,
@@ -202,7 +201,7 @@ impl Presence {
             let earlier = before.get(seat).filter(|(_, was)| was == holder).map(|(word, _)| word);
             if word.state.is_clients() {
                 sighting.seats |= here;
-                sighting.term = holder.term(*word);
+
                 if earlier.map(beat) != Some(beat(word)) {
                     sighting.renewed_at = now;
                     sighting.has_lost_seat = false;
@@ -273,7 +272,14 @@ impl Presence {
                 continue;
             }
             // Calls and fences cover the shortest lease.
-            let rest = self.lease.max(seen.term.lease()).saturating_sub(LEASE);
+            let rest = self
+                .lease
+                .max(if planted!("member-loses-its-chosen-lease") {
+                    Duration::ZERO
+                } else {
+                    client.lease
+                })
+                .saturating_sub(LEASE);
             let last_sign = seen.renewed_at.max(called_at.unwrap_or(since));
             let is_within_lease = !(is_away || seen.has_lost_seat || rest.is_zero())
                 && now < last_sign + CALL_AGE_MAX + rest

@@ -5,7 +5,7 @@ use keelring_verbs::ServerHello;
 use super::Leader;
 use keelring_protocol::admin::ChangeError;
 use keelring_protocol::admin::format::confirm;
-use keelring_protocol::connection::NodeStart;
+
 use keelring_protocol::layout::Layout;
 use keelring_protocol::map::{Command, Order, RegionRun};
 use keelring_protocol::{Connection, Fault, Server, planted};
@@ -14,15 +14,13 @@ impl Leader {
     /// Notes which run of its node serves a server's region, and says whether that is on record.
     pub(super) async fn note_run(&self, conn: &Connection) -> bool {
         let run = conn.session.server_hello().incarnation;
-        let is_noted = self.leadership.state().run(conn.server) == Some(run)
-            && self.leadership.state().start(conn.server).is_some();
+        let is_noted = self.leadership.state().run(conn.server) == Some(run);
         if !is_noted
             && self.expect_current(conn).is_ok()
             && self.supersede_last_run(conn).await.is_ok()
         {
-            let start = NodeStart::of(conn.session.server_hello());
-            let command = Command::Ran { server: conn.server, run, after: None, start };
-            _ = self.leadership.commit(Order { nonce: 0, command }).await;
+            let command = Command::Ran { server: conn.server, run, after: None };
+            _ = self.commit(Order { nonce: 0, command }).await;
         }
         self.leadership.state().run(conn.server) == Some(run)
     }
@@ -57,9 +55,9 @@ impl Leader {
         // The new run is on record before it serves, so no stop is confirmed twice. A crash leaves the rest to the next leader.
         let may_be_latest =
             continues(doubted_stop) || continues(run) || planted!("any-stop-is-the-latest");
-        let start = NodeStart::of(session.server_hello());
-        let order = Order { nonce: 0, command: Command::Ran { server, run, after: last, start } };
-        if may_be_latest && self.leadership.commit(order).await?.is_ok() {
+
+        let order = Order { nonce: 0, command: Command::Ran { server, run, after: last } };
+        if may_be_latest && self.commit(order).await?.is_ok() {
             return confirm(&*session).await;
         }
         let advice =

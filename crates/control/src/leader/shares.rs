@@ -40,6 +40,8 @@ pub(super) struct Post {
     pub places: RefCell<Vec<Place>>,
     /// Is notified whenever those have been read.
     counting: Notify,
+    /// The index of the last mark that this session has left.
+    pub mark: std::cell::Cell<u64>,
     /// Is notified when a decision waits for its mark here.
     pub unmarked: Notify,
     /// The groups for whose parts the mover has found no place here.
@@ -59,12 +61,13 @@ impl Drop for Posted<'_> {
 impl Leader {
     /// Runs until the session fails. It posts only marks while the pool has no group and no team.
     pub(super) async fn serve_groups(&self, conn: &Rc<Connection>) -> Result<Infallible, Fault> {
-        while self.expect_current(conn).is_err() || !conn.has_caught_up() || !self.has_adopted() {
+        while self.expect_current(conn).is_err() || !conn.has_caught_up() {
             conn.sleep(RECONNECT).await;
         }
         let (work, emptied, places, counting, unmarked, turned_away) = Default::default();
         let post = Rc::new(Post {
             conn: conn.clone(),
+            mark: 0.into(),
             work,
             emptied,
             places,
@@ -155,7 +158,7 @@ impl Leader {
             self.expect_current(conn)?;
             let ended = Vec::from_iter(self.leadership.state().groups().ended_on(server));
             let mut pause = PERIOD;
-            let due = self.mark_of_groups();
+            let due = self.last_decision();
             let may_act = || ended.is_empty() || self.unmarked(due).is_empty();
             self.wait(PERIOD, may_act).await;
             if !ended.is_empty() && may_act() {

@@ -83,10 +83,7 @@ impl Leader {
         }));
         if !counts.is_empty() {
             let nonce = self.around.runtime.random(u64::MAX);
-            _ = self
-                .leadership
-                .commit(Order { nonce, command: Command::TeamUse { counts } })
-                .await?;
+            _ = self.commit(Order { nonce, command: Command::TeamUse { counts } }).await?;
         }
         Ok(())
     }

@@ -8,8 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join;
 
 use super::Leader;
-use super::adoption::may_stand_in;
-use super::shares::Post;
+use super::cold_start::may_stand_in;
 use crate::revive::LastFormat;
 use keelring_protocol::admin::ChangeError;
 use keelring_protocol::admin::census::{is_majority_beside, is_silence};
@@ -34,20 +33,21 @@ impl Leader {
         };
         let node = (self.around.dial)(server, &address);
         let (mut unusable_since, mut allowance) = (None, Allowance::default());
+        let greeting = Rc::<keelring_protocol::base::notify::Notify>::default();
+        self.greetings.borrow_mut().insert(server, greeting.clone());
         while self.map().added_at(server) == added {
             let mut found = Found::default();
             let attending = async {
                 let conn = Rc::new(node.open_noting(&mut found).await?);
                 unusable_since = None;
                 conn.link.allowance.set(allowance);
+                self.expect_not_ahead(&conn).await?;
                 let outcome = try_join(self.attend(&conn, added), self.serve_groups(&conn)).await;
                 allowance = conn.link.allowance.get();
                 outcome
             };
             let Err(fault) = attending.await;
-            if fault.is_unconfirmed()
-                && (self.has_adopted() || !planted!("adoption-confirms-no-stop"))
-            {
+            if fault.is_unconfirmed() {
                 _ = self.confirm_stop(&node).await;
             }
             // The number's next machine has its own tender, whose record is not ours to change.
@@ -79,7 +79,9 @@ impl Leader {
                     self.revive(&node, &address, node.runtime.now() - since).await;
                 }
             }
-            self.sleep(RENEWAL).await;
+
+            futures_util::future::select(greeting.notified(), std::pin::pin!(self.sleep(RENEWAL)))
+                .await;
         }
     }
 
@@ -143,11 +145,10 @@ impl Leader {
     /// map lacks, this commits that instead.
     async fn reconcile(&self, conn: &Connection, map: &Map) -> Result<Option<SettingsWord>, Fault> {
         let stored = map::load_beside(conn, map).await?;
-        if map.is_foreign_to(&stored.map) && !stored.map.is_fixed() {
-            self.rival_met.notify();
+        if stored.map.revision() > self.map().revision() {
+            self.expect_not_ahead(conn).await?;
         }
-        let is_later = self.is_later_founding(conn, map).await?;
-        let Some(command) = self.news(conn, map, stored, is_later) else {
+        let Some(command) = self.news(conn, map, stored) else {
             return Ok(Some(map::publish(conn, map).await?.word));
         };
         // A command may have been committed while we looked.
@@ -158,57 +159,25 @@ impl Leader {
         Ok(None)
     }
 
-    /// Whether another founding has provably come after the server's latest format, at the same path.
-    async fn is_later_founding(&self, conn: &Connection, map: &Map) -> Result<bool, Fault> {
-        let is_gone = |last: LastFormat| last.is_gone(conn.session.server_hello());
-        let start = self.leadership.state().start(conn.server);
-        Ok(map.admit(conn) == Err(Unusable::OtherFounding)
-            && (self.last_format(conn.server).is_some_and(is_gone)
-                || conn.was_formatted_after(map.latest_format_id(conn.server), start).await?))
-    }
-
-    fn news(
-        &self,
-        conn: &Connection,
-        map: &Map,
-        stored: Stored,
-        is_later: bool,
-    ) -> Option<Command> {
+    fn news(&self, conn: &Connection, map: &Map, stored: Stored) -> Option<Command> {
         let (server, format, geometry) =
             (conn.server, FormatRecord::of(conn), conn.layout.geometry);
-        let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
-        let lifetime = conn.session.server_hello().lifetime;
-        let is_new = replaces != Some(format.id);
+        let (lifetime, drained) = (conn.session.server_hello().lifetime, map.revised_at(server));
         let has_moved = map.latest_format(server).is_some_and(|it| it.place != format.place);
-        let formatted = Command::Formatted { server, replaces, format, geometry, lifetime };
-        let is_foreign = map.is_foreign_to(&stored.map);
-        let has_our_servers =
-            || map.shares_a_region(&stored.map) && map.members().all(|at| stored.map.lists(at));
-        if stored.map.revision() > map.revision() && (!is_foreign || has_our_servers()) {
-            Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
-        } else if !map.lists(server) || map.admit_run(RegionRun::of(conn)).is_err() {
+        let is_closed = stored.word.state() == ServerState::Removed
+            && map.server_state(server) == ServerState::Draining
+            && stored.map.revised_at(server) == drained;
+        if !map.lists(server) || map.admit(conn).is_err() {
             None
-        } else if is_new {
-            let is_sibling = |it: &Rc<Post>| {
-                it.conn.server != server && it.conn.standing.founding == conn.standing.founding
-            };
-            // Rival wardens may have left any map here, even a branch of ours. Only the headers stay.
-            let has_sibling = self.posts.borrow().values().any(is_sibling)
-                && !planted!("sibling-region-is-refused");
-            let is_half_ours = has_sibling && conn.standing.founding != map.founding
-                || is_foreign && map.shares_a_region(&stored.map);
-            is_successor(conn, map, &stored, is_half_ours, is_later).then_some(formatted)
         } else if has_moved || self.leadership.state().lifetime(server) != Some(lifetime) {
-            Some(formatted)
-        } else if is_foreign
-            && map.could_annex(&stored.map)
-            && !planted!("new-founding-not-annexed")
-        {
-            Some(Command::Annex { founded: stored.map })
+            Some(Command::Formatted {
+                server,
+                replaces: Some(format.id),
+                format,
+                geometry,
+                lifetime,
+            })
         } else {
-            let is_closed = stored.word.state() == ServerState::Removed
-                && map.server_state(server) == ServerState::Draining
-                && stored.map.revised_at(server) == drained;
             (is_closed && !planted!("closed-server-stays")).then_some(Command::Remove {
                 server,
                 drained,
@@ -236,33 +205,5 @@ impl Leader {
                 _ => return,
             };
         self.warn(Some(server), format!("server {server} ({address}) came up blank; {news}"));
-    }
-}
-
-/// Whether a format that the map lacks has taken the place of the server's latest. Its formatter has
-/// died, or could not know of the wardens.
-fn is_successor(
-    conn: &Connection,
-    map: &Map,
-    stored: &Stored,
-    is_half_ours: bool,
-    is_later: bool,
-) -> bool {
-    let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
-    let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
-    // Revisions of two foundings come from two clocks, and so say nothing of their order.
-    let follows = |latest| if is_ours { &format > latest } else { is_wardenless && is_later };
-    match map.latest_format(conn.server) {
-        None => is_ours || is_wardenless && is_later,
-        Some(latest) if latest.place == format.place || planted!("stray-format-recorded") => {
-            !planted!("format-left-unrecorded") && follows(latest)
-        }
-        // An operator made it on another path without finding the wardens, and it lends already.
-        Some(latest) => {
-            is_wardenless
-                && follows(latest)
-                && conn.has_caught_up()
-                && !planted!("moved-server-not-taken-over")
-        }
     }
 }

@@ -1,9 +1,7 @@
 //! Reading and changing the settings of a running pool.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator, Surroundings};
-use keelring_protocol::base::timing::RENEWAL;
+
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::{Limit, Map as Settings, machine_at};
@@ -34,8 +32,7 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// The servers of a pool `file` that this founding has never had. They may be yet to be added, or
-    /// be healthy servers that a founding from an older file has left out.
+    /// The servers of a pool `file` that the pool has never had. They may be yet to be added.
     #[doc(hidden)]
     pub fn strangers(&self, file: &Pool) -> Vec<usize> {
         let is_stranger = |&server: &usize| {
@@ -49,12 +46,13 @@ impl Configuration {
         file.numbers().filter(is_stranger).collect()
     }
 
-    /// Whether the pool is of the previous release, or has no server whose upgrade is finished.
+    /// Whether the pool is of an earlier format, or has no server whose upgrade is finished.
     #[doc(hidden)]
     pub fn awaits_upgrade(&self) -> bool {
         use Unusable::{Upgrading, Version};
-        let is_old =
-            |it: &Error| matches!(it, Error::Unusable { reason: Version(7 | 11) | Upgrading, .. });
+        let is_old = |it: &Error| {
+            matches!(it, Error::Unusable { reason: Version(7 | 11 | 12) | Upgrading, .. })
+        };
         !self.is_founded && self.missed.iter().any(is_old)
     }
 
@@ -63,7 +61,7 @@ impl Configuration {
     pub fn refusal(&self, server: usize) -> Option<Unusable> {
         self.missed.iter().find_map(|error| match error {
             Error::Unusable { server: at, reason, .. } if *at == server => {
-                matches!(reason, Unusable::Replaced | Unusable::OtherFounding)
+                matches!(reason, Unusable::Replaced | Unusable::OtherHistory)
                     .then(|| reason.clone())
             }
             _ => None,
@@ -73,27 +71,16 @@ impl Configuration {
 
 /// Reads the settings. A server that cannot be used is no error here.
 pub fn configuration(pool: &Pool) -> Result<Configuration> {
-    let read = || operate(pool, async |operator| Ok(operator.read().await));
-    let now = read()?;
-    // Wardens take a new founding's servers over one by one, so we may have looked in between.
-    let is_foreign = |server| now.refusal(server) == Some(Unusable::OtherFounding);
-    if now.settings.is_fixed() || !now.pool.numbers().any(is_foreign) {
-        return Ok(now);
-    }
-    std::thread::sleep(2 * RENEWAL);
-    read()
+    operate(pool, async |operator| Ok(operator.read().await))
 }
 
 /// The settings with every change that was confirmed before this call, which the servers that answer
-/// may have missed. The wardens are asked, unless the pool has never had one.
+/// may have missed. The wardens are asked.
 pub fn decided_settings(pool: &Pool) -> Result<Settings> {
     let mut now = configuration(pool)?;
     let is_blind = now.missed.len() == now.pool.numbers().count();
     match now.missed.drain(..).next() {
         Some(error) if is_blind => Err(error),
-        None if now.is_founded && now.settings.is_fixed() && super::wardens(pool)?.is_empty() => {
-            Ok(now.settings)
-        }
         _ => run(pool, async |operator| operator.decided().await),
     }
 }
@@ -103,11 +90,9 @@ pub fn decided_settings(pool: &Pool) -> Result<Settings> {
 /// if forced over TCP, so that its old clients have stopped. If this is interrupted, the server is refused
 /// until it is repeated.
 ///
-/// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
-/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. That needs force
-/// unless the pool is [new](Pool::is_new). All of those
-/// servers must then answer, even if the format is forced. Otherwise it needs the wardens, if the pool
-/// has ever had one.
+/// The server starts with the pool's [`Settings`]. The wardens record the format, so they must run. If they have
+/// no pool, they begin one with the servers and the [limits](Pool::limits) of `pool`. All of those servers must then
+/// answer, even if the format is forced.
 ///
 /// # Errors
 ///
@@ -118,24 +103,8 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     run(pool, async |operator| {
         outrank_for_format();
-        check_founding(operator, pool, format).await?;
-        let now = operator.format_with_teams(server, format, &pool.limits, &pool.teams).await?;
-        if !now.map.is_fixed() {
-            operator.await_mark(&now, &now.addresses[server]).await;
-        }
-        Ok(())
-    })?;
-    pool.note_founding();
-    Ok(())
-}
-
-/// Only a new pool is founded without force.
-async fn check_founding(
-    operator: &Operator<'_>,
-    pool: &Pool,
-    format: &Format,
-) -> Result<(), ChangeError> {
-    if format.force || pool.is_new { Ok(()) } else { operator.expect_no_founding().await }
+        operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
+    })
 }
 
 /// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
@@ -150,10 +119,7 @@ fn outrank_for_format() {
 /// Fails as [`format()`] would.
 pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
-    run(pool, async |operator| {
-        operator.check_format(server, format).await?;
-        check_founding(operator, pool, format).await
-    })
+    run(pool, async |operator| operator.check_format(server, format).await)
 }
 
 /// Sets the most pages that each client which matches `pattern` may hold, or with `None`, unsets
@@ -216,9 +182,7 @@ pub fn add_server_in_rack(
     pool.with_servers(vec![address.into()]).check()?;
     operate(pool, async |operator| {
         outrank_for_format();
-        let now = operator.add_in_rack(address, rack, format).await?;
-        operator.await_mark(&now, address).await;
-        Ok(now)
+        operator.add_in_rack(address, rack, format).await
     })
 }
 
@@ -273,6 +237,17 @@ pub fn remove_stopped_server(pool: &Pool, server: usize) -> Result<Configuration
     operate(pool, async |operator| operator.remove(server, true).await)
 }
 
+/// Has the wardens rebuild their log from the servers, unless it is current, and removes the `lost` servers. The caller
+/// states that their nodes are stopped for good. After a rebuild, every group is partly lost.
+///
+/// # Errors
+///
+/// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if a rebuild is needed and
+/// another server is silent, or no server has a pool.
+pub fn recover(pool: &Pool, lost: &[usize]) -> Result<super::Troubles> {
+    run(pool, async |operator| operator.recover(lost).await)
+}
+
 /// What the wardens' leader needs from its process. This must be called inside an event loop.
 #[doc(hidden)]
 pub fn surroundings(pool: &Pool) -> Surroundings {
@@ -291,9 +266,9 @@ pub fn surroundings(pool: &Pool) -> Surroundings {
 /// Runs a task with an operator of this pool. It must be called inside an event loop.
 async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
     let Surroundings { file, added, dial, runtime, .. } = &surroundings(pool);
-    let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+
     let (wardens, runtime) = (&Wardens::new(pool), &**runtime);
-    task(&Operator { file, added, dial, wardens, runtime, clock }).await
+    task(&Operator { file, added, dial, wardens, runtime }).await
 }
 
 /// Runs a task with an operator of this pool, on an event loop of its own.
@@ -333,9 +308,7 @@ fn operate(
 
 fn describe(pool: &Pool, now: Census) -> Configuration {
     let Census { map: settings, addresses, copies, is_founded, .. } = now;
-    if is_founded {
-        pool.note_founding();
-    }
+
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
         match copy {

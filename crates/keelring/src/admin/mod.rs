@@ -32,6 +32,7 @@ mod wardens;
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
+pub use keelring_protocol::council::WardenList;
 pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
@@ -47,14 +48,14 @@ pub use blocking::Observer;
 use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, add_server_in_rack, check_format, configuration, decided_settings,
-    drain_server, evict, format, remove_lost_server, remove_server, remove_stopped_server,
+    drain_server, evict, format, recover, remove_lost_server, remove_server, remove_stopped_server,
     request_key_reload, run, set_limit, set_rack, set_team_limit, surroundings,
 };
 #[doc(hidden)]
 pub use {
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},
     keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
-    wardens::{pleaded_seats, remove_wardens, wardens},
+    wardens::{pleaded_seats, wardens},
 };
 
 #[cfg(doc)]

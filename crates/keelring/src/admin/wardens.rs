@@ -1,7 +1,7 @@
 //! Looks at a pool's wardens.
 
-use keelring_protocol::council::pleas::PleadedSeat;
 use keelring_protocol::council::Report;
+use keelring_protocol::council::pleas::PleadedSeat;
 
 use super::blocking::on_event_loop;
 use crate::runtime::council::Wardens;

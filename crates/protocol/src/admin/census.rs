@@ -19,10 +19,6 @@ pub struct Census {
     pub is_founded: bool,
     /// The servers whose own copy could be read, whatever its age.
     pub intact: Vec<usize>,
-    /// The lending servers that have caught up.
-    pub(super) witnesses: Vec<usize>,
-    /// The servers that have caught up, even those that are draining.
-    pub(super) caught_up: Vec<usize>,
 }
 
 /// What one server says.
@@ -31,19 +27,19 @@ pub(super) struct Answer {
     pub server: usize,
     pub copy: Stored,
     is_witness: bool,
-    has_caught_up: bool,
-    founding: u64,
+
+    history: u64,
     format: FormatRecord,
     run: map::RegionRun,
 }
 
 impl Answer {
     pub async fn read(conn: &Connection, known: &Map) -> Result<Answer, Fault> {
-        let (has_caught_up, format) = (conn.has_caught_up(), FormatRecord::of(conn));
+        let format = FormatRecord::of(conn);
         let (copy, is_witness) = map::load_testimony(conn, known).await?;
-        let (server, founding) = (conn.server, conn.standing.founding);
+        let (server, history) = (conn.server, conn.standing.history);
         let run = map::RegionRun::of(conn);
-        Ok(Answer { server, copy, is_witness, has_caught_up, founding, format, run })
+        Ok(Answer { server, copy, is_witness, history, format, run })
     }
 }
 
@@ -56,13 +52,11 @@ impl Census {
         let mut census = Census { map, addresses, is_founded: true, ..Census::default() };
         for (server, answer) in answers {
             let copy = answer.and_then(|answer| {
-                census.map.admit_format(server, answer.founding, &answer.format)?;
+                census.map.admit_format(server, answer.history, &answer.format)?;
                 census.map.admit_run(answer.run)?;
-                // The server's own copy has this record, unless that copy is corrupt.
-                census.map.record_fixed_format(server, answer.format);
+
                 census.intact.extend((!answer.copy.is_corrupt).then_some(server));
-                census.witnesses.extend(answer.is_witness.then_some(server));
-                census.caught_up.extend(answer.has_caught_up.then_some(server));
+
                 Ok(answer.copy.map == census.map)
             });
             census.copies.insert(server, copy);
@@ -75,21 +69,10 @@ impl Census {
         self.copies.values().all(Result::is_err)
     }
 
-    /// Whether some server serves a map that wardens have made.
-    pub fn is_governed(&self) -> bool {
-        !self.map.is_fixed() && !self.is_lost()
-    }
-
     /// The servers that may know more than those that have answered.
     pub fn unheard(&self) -> impl Iterator<Item = (usize, &Fault)> {
         let faults = self.copies.iter().filter_map(|(at, copy)| Some((*at, copy.as_ref().err()?)));
         faults.filter(|(_, fault)| is_silence(fault))
-    }
-
-    /// Whether the map has every format of `server` that any server knows of.
-    pub(super) fn knows_all_about(&self, server: usize) -> bool {
-        let witnesses = self.witnesses.iter().filter(|witness| **witness != server);
-        is_majority_beside(&self.map, server, witnesses.count()) || self.unheard().next().is_none()
     }
 
     /// Fails if enough servers would miss a `change` of `server` to vouch for its old region later.
@@ -133,19 +116,19 @@ pub fn is_majority_beside(map: &Map, server: usize, count: usize) -> bool {
     2 * count > map.members().filter(|other| *other != server).count()
 }
 
-/// The founding that is taken for the pool's. A node on the wrong region has restarted, and nobody
-/// of another founding stamps it. So a witness decides, and otherwise the majority.
-/// Among equals, a founding that has not heard of some of these servers loses, or it would hide them.
-pub(super) fn likeliest_founding(answers: &[&Answer]) -> u64 {
-    let mut foundings = BTreeMap::<u64, Vec<&Answer>>::new();
-    answers.iter().for_each(|it| foundings.entry(it.copy.map.founding).or_default().push(it));
+/// The history that is taken for the pool's. A node on the wrong region has restarted, and nobody
+/// of another history stamps it. So a witness decides, and otherwise the majority.
+/// Among equals, a history that has not heard of some of these servers loses, or it would hide them.
+pub(super) fn likeliest_history(answers: &[&Answer]) -> u64 {
+    let mut histories = BTreeMap::<u64, Vec<&Answer>>::new();
+    answers.iter().for_each(|it| histories.entry(it.copy.map.history).or_default().push(it));
     let rank = |(_, of_it): &(u64, Vec<&Answer>)| {
         let is_known = |server: usize| of_it.iter().any(|it| it.copy.map.has_heard_of(server));
         let known = answers.iter().filter(|it| is_known(it.server)).count();
         let first = std::cmp::Reverse(of_it[0].server);
         (of_it.iter().any(|it| it.is_witness), of_it.len(), known, first)
     };
-    foundings.into_iter().max_by_key(rank).map_or(0, |(founding, _)| founding)
+    histories.into_iter().max_by_key(rank).map_or(0, |(history, _)| history)
 }
 
 /// The numbers and addresses in a list that has an empty address for each unused number.

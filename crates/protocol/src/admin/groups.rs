@@ -34,8 +34,7 @@ impl Operator<'_> {
     ///
     /// Fails if the wardens do not answer.
     pub async fn unreached(&self) -> Result<Vec<usize>, ChangeError> {
-        let reply: Result<Vec<usize>, String> = self.call(&Request::Unreached).await?;
-        let mut servers = reply.map_err(ChangeError::Refused)?;
+        let mut servers: Vec<usize> = self.call(&Request::Unreached).await?;
         if !servers.is_empty() {
             let copies = self.read().await.copies;
             servers.retain(|at| copies.get(at).is_some_and(Result::is_ok));
@@ -46,6 +45,17 @@ impl Operator<'_> {
     /// The [`Troubles::wait`] of a leader that answers promptly.
     pub async fn awaited(&self) -> Option<String> {
         within(self.runtime, 2 * PATIENCE, self.troubles()).await?.ok()?.wait
+    }
+
+    /// Has the wardens rebuild their log from the servers, unless it is current, and remove the `lost` servers.
+    /// The caller states that those servers' nodes are stopped. Gives what the wardens still need an operator for.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer, if any other server is silent, or if no server has a pool.
+    pub async fn recover(&self, lost: &[usize]) -> Result<Troubles, ChangeError> {
+        let reply: Result<Troubles, String> = self.call(&Request::Recover(lost.into())).await?;
+        reply.map_err(ChangeError::Refused)
     }
 
     /// Ends a [`Troubles::forgotten_loss`], so that later groups are whole.

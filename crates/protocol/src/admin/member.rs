@@ -1,4 +1,4 @@
-//! Formatting a server that is in the pool, or that founds one.
+//! Formatting a member of the pool. The first format has the wardens begin the pool.
 
 use std::collections::BTreeMap;
 
@@ -7,9 +7,8 @@ use keelring_verbs::ServerHello;
 use super::census::Census;
 use super::error::ChangeError;
 use super::format::{Format, RegionSurvey};
-use super::found::clear_founding;
 use super::operator::{Operator, expect_member};
-use crate::map::{self, Command, FormatRecord, Limit, Map, Revision};
+use crate::map::{self, Command, Limit, Map, Request};
 use crate::{Fault, Server, Unusable, planted};
 
 impl Operator<'_> {
@@ -19,21 +18,27 @@ impl Operator<'_> {
     ///
     /// Fails as `format` would.
     pub async fn check_format(&self, server: usize, format: &Format) -> Result<(), ChangeError> {
-        let known = self.read_for_format(format.force).await?;
-        let node = self.node_to_format(&known, server, format).await?;
+        let mut map = self.ask(Request::Read).await?;
+        if !map.has_servers() {
+            map = self.first_map(server, &[].into(), &[].into())?;
+            // One look at all servers does for a command that checks each.
+            if map.members().next() == Some(server) {
+                self.expect_no_pool(format.force).await?;
+            }
+        }
+        let (known, node) = self.node_to_format(map, server, format).await?;
         let check = async { RegionSurvey::of(&node).await?.check(&node, format, &known.map).await };
         check.await.map(drop).map_err(|fault| known.blame(server, fault))
     }
 
-    /// Makes every page of a server free, and records that its earlier formats are replaced. If no
-    /// server can be used, this founds the pool, with the pool file's servers and with these `limits`.
+    /// Makes every page of a server free, and has the wardens record the new format. If they have no pool, they
+    /// begin one with the pool file's servers and with these `limits`.
     ///
     /// # Errors
     ///
-    /// Fails if there is no such server, if somebody else is formatting it, or if the pool has had
-    /// wardens and they do not answer. Unless forced, it also fails if the server is in use or holds
-    /// something else. It founds no pool while another server is silent, and replaces no region while
-    /// more than half of the others are.
+    /// Fails if there is no such server, if somebody else is formatting it, or if the wardens do not answer.
+    /// Unless forced, it also fails if the server is in use or holds something else. It begins no pool while a
+    /// server is silent or has one, and replaces no region while more than half of the others are silent.
     pub async fn format(
         &self,
         server: usize,
@@ -51,75 +56,107 @@ impl Operator<'_> {
         limits: &BTreeMap<String, Limit>,
         teams: &BTreeMap<String, u64>,
     ) -> Result<Census, ChangeError> {
-        let (mut known, agreement) = self.read_or_found(server, format.force).await?;
-        let node = self.node_to_format(&known, server, format).await?;
-        if !known.is_founded {
-            known.map.found_teams(teams).map_err(ChangeError::Refused)?;
-            known.map.found_limits(limits).map_err(ChangeError::Refused)?;
+        let mut map = self.ask(Request::Read).await?;
+        if !map.has_servers() {
+            let first = self.first_map(server, limits, teams)?;
+            expect_member(&first, server)?;
+            self.expect_no_pool(format.force).await?;
+            map = self.ask(Request::Create(Box::new(first))).await?;
         }
-        let (is_fixed, replaces) = (known.map.is_fixed(), known.map.latest_format_id(server));
-        // The server must not lend while the others would still vouch for an earlier region. Only
-        // a region that has caught up is known to leave none behind.
-        let leaves_none = !known.is_founded || known.caught_up.contains(&server);
-        let must_tell_first =
-            !leaves_none && replaces.is_some() && !planted!("format-lends-before-it-tells");
-        // A map from nodes that have not caught up must not make this server a witness.
-        let is_current = leaves_none || !is_fixed || known.knows_all_about(server);
-        let lends = is_fixed && is_current && !must_tell_first;
-        let formatting = async {
-            let survey = RegionSurvey::of(&node).await?;
-            if agreement.is_some_and(|it| it.incarnation != survey.hello().incarnation) {
-                return Err(Fault::Unreachable("its node has just restarted".into()));
-            } else if known.copies[&server].is_ok() && survey.open(&node).is_ok() {
-                // The founder may have died before it cleared the word.
-                clear_founding(&*survey.session).await?;
-            }
-            let least = Revision(if is_fixed { self.clock } else { 0 });
-            let header = survey.format(&node, format, &known.map, least, lends).await?;
-            Ok((FormatRecord::new(&header, survey.hello()), survey.hello()))
-        };
-        let (record, hello) = formatting.await.map_err(|fault| known.blame(server, fault))?;
+        let (known, node) = self.node_to_format(map, server, format).await?;
+        let (blame, replaces) =
+            (|fault| known.blame(server, fault), known.map.latest_format_id(server));
+        // The server must not lend while the others would still vouch for an earlier region.
+        let lends = replaces.is_none() || planted!("format-lends-before-it-tells");
 
-        // A crash here leaves a format that nobody else knows of. The leader records it, if it lies
-        // where the last one did. Under a fixed map, the client that stamps the node tells the others.
-        let (id, geometry, lifetime) = (record.id, format.geometry, hello.lifetime);
-        let mut now = known;
-        if is_fixed {
-            now.map.record_fixed_format(server, record.clone());
+        let survey = RegionSurvey::of(&node).await.map_err(blame)?;
+        let (hello, geometry) = (survey.hello(), format.geometry);
+        let record = async |format| {
+            self.commit(Command::Formatted {
+                server,
+                replaces,
+                format,
+                geometry,
+                lifetime: hello.lifetime,
+            })
+            .await
+        };
+        let map =
+            survey.format(&node, format, &known.map, lends, record).await.map_err(blame)??;
+        let mut now = Census { map, ..known };
+        if !lends {
+            let (id, was_usable) = (now.map.latest_format_id(server), now.copies[&server].is_ok());
             now = self.spread(now.map).await;
-            self.close_founding(&now).await;
-        }
-        if !now.map.is_fixed() {
-            // Wardens may have adopted the pool meanwhile, or have come back to it.
-            let replaces = if is_fixed { now.map.latest_format_id(server) } else { replaces };
-            now = self
-                .change(Command::Formatted { server, replaces, format: record, geometry, lifetime })
-                .await?;
-        }
-        if let Some(Err(Fault::Unusable(Unusable::Replaced | Unusable::OtherFounding))) =
-            now.copies.get(&server)
-        {
-            now.expect_usable(server)?;
-        }
-        if must_tell_first {
-            now.expect_half(server, "format")?;
-        }
-        if is_current && !lends {
+            if !was_usable {
+                now.expect_half(server, "format")?;
+            }
             // If this fails, the leader or the first client stamps the node.
             _ = stamp_run(&node, hello, id, &now.map).await;
         }
+        self.greet(server).await;
         Ok(now)
     }
 
+    /// Gives the leader a moment to leave its first mark on a new region. A cold start counts no server that lacks one.
+    pub(super) async fn greet(&self, server: usize) {
+        _ = self.call::<()>(&Request::Greet(server)).await;
+    }
+
+    fn first_map(
+        &self,
+        server: usize,
+        limits: &BTreeMap<String, Limit>,
+        teams: &BTreeMap<String, u64>,
+    ) -> Result<Map, ChangeError> {
+        let pool_id =
+            self.file.get(server).map_or(0, |address| (self.dial)(server, address).pool_id);
+        Map::first(pool_id, (self.file, self.added), limits, teams).map_err(ChangeError::Refused)
+    }
+
+    /// Fails if wardens that have no pool may have forgotten one. No force allows a second pool beside the first.
+    async fn expect_no_pool(&self, force: bool) -> Result<(), ChangeError> {
+        let found = self.read().await;
+        let obstacle = |(&server, copy): (&usize, &Result<bool, Fault>)| {
+            let why = match copy {
+                Ok(_) if !planted!("second-pool-beside-the-first") => {
+                    "has a pool that the wardens do not know; run `keelring recover`".into()
+                }
+                Err(Fault::Unusable(Unusable::Version(7 | 11 | 12) | Unusable::Upgrading)) if !force && !planted!("pool-beside-an-old-pool") => {
+                    "has a pool that awaits its upgrade; run `keelring upgrade`, which keeps the parcels".into()
+                }
+                Err(fault) if super::census::is_silence(fault) && !planted!("pool-beside-a-silent-server") => {
+                    format!("may have a pool already, but {fault}. Start its node, or stop it for good and put \"\" for it in the pool file")
+                }
+                _ => return None,
+            };
+            Some(format!("server {server} ({}) {why}", found.addresses[server]))
+        };
+        match found.copies.iter().find_map(obstacle) {
+            // Servers are formatted side by side, so another format may have begun the pool meanwhile.
+            Some(why) if !self.ask(Request::Read).await?.has_servers() => {
+                Err(ChangeError::Refused(why))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Only a format that replaces another needs to ask the other servers.
     async fn node_to_format(
         &self,
-        known: &Census,
+        map: Map,
         server: usize,
         format: &Format,
-    ) -> Result<Server, ChangeError> {
+    ) -> Result<(Census, Server), ChangeError> {
+        expect_member(&map, server)?;
+        if map.latest_format(server).is_none() {
+            let known = Census::new(map.clone(), self.addresses(&map), []);
+            let node = (self.dial)(server, &known.addresses[server]);
+            return Ok((known, node));
+        }
+        let known = self.read_beside(map).await;
         expect_member(&known.map, server)?;
-        known.expect_answers(server, format.force)?;
-        if known.replaces_a_region(server) {
+        // The earlier region may still exist, and be served again.
+        if known.copies[&server].is_err() {
             known.expect_half(server, "format")?;
         }
         // The pool file may lead to a spare node, while the server is running where it has joined.
@@ -142,7 +179,6 @@ impl Operator<'_> {
                 return refusal("is running", how);
             }
             // It may be paused, or have moved, unless the route leads to its own machine and region.
-            // Servers that were formatted side by side may not have heard of each other's formats.
             if !format.force {
                 let survey = RegionSurvey::of(&node).await.map_err(|it| known.blame(server, it))?;
                 let place = known.map.latest_format(server).map(|latest| latest.place);
@@ -151,7 +187,7 @@ impl Operator<'_> {
                 }
             }
         }
-        Ok(node)
+        Ok((known, node))
     }
 }
 
@@ -159,21 +195,14 @@ impl Operator<'_> {
 pub(super) async fn stamp_run(
     node: &Server,
     hello: ServerHello,
-    format_id: u64,
+    format_id: Option<u64>,
     map: &Map,
 ) -> Result<(), Fault> {
     let conn = node.open().await?;
     let is_same_run = conn.session.server_hello().incarnation == hello.incarnation
         || planted!("format-stamps-a-later-run");
-    if is_same_run && conn.layout.format_id == format_id {
+    if is_same_run && Some(conn.layout.format_id) == format_id {
         map::stamp(&conn, map).await?;
     }
     Ok(())
-}
-
-impl Census {
-    /// Whether a format of this server may leave its earlier region behind, to be served again.
-    fn replaces_a_region(&self, server: usize) -> bool {
-        self.is_founded && self.copies[&server].is_err()
-    }
 }

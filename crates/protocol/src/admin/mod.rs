@@ -11,7 +11,7 @@ mod error;
 pub mod evict;
 #[doc(hidden)]
 pub mod format;
-mod found;
+
 mod garbled;
 mod groups;
 mod member;
@@ -26,7 +26,7 @@ mod surroundings;
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use census::Census;
 pub use error::ChangeError;
-pub use format::{Format, format_alone};
+pub use format::Format;
 pub use operator::Operator;
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, refresh, snapshot};

@@ -110,9 +110,7 @@ impl Background {
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
         let pool = Rc::<KnownPool>::default();
-        for (&server, in_file) in &added {
-            pool.servers[server].added_in_file.set(Some(in_file.machine));
-        }
+        pool.term.set(term);
         let parcels = Rc::new(Parcels::new(
             (id, &name),
             pool.clone(),

@@ -18,12 +18,12 @@ pub(super) struct Dying {
 
 impl Dying {
     pub fn connect(self: &Rc<Self>) -> Connection {
-        let (pool, pool_id, founding, server, format_id, revision) = Default::default();
+        let (pool, pool_id, history, server, format_id, revision) = Default::default();
         let geometry = Geometry::new(1024);
         let header = Header {
             pool,
             pool_id,
-            founding,
+            history,
             server,
             format_id,
             revision,

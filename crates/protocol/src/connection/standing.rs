@@ -16,8 +16,8 @@ pub struct Standing {
     pub format_revision: u64,
     /// See [`Header::earlier_formats`].
     pub earlier_formats: Vec<u16>,
-    /// The [`Header::founding`] of the server's format.
-    pub founding: u64,
+    /// The [`Header::history`] of the server's format.
+    pub history: u64,
     format_word: Cell<FormatWord>,
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
@@ -33,7 +33,7 @@ impl Standing {
         Standing {
             format_revision: header.revision,
             earlier_formats: header.earlier_formats.into(),
-            founding: header.founding,
+            history: header.history,
             format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),
             settings_changed: Notify::default(),

@@ -43,7 +43,7 @@ impl Extent {
 
 impl Layout {
     /// The address of the [`Extent`].
-    pub const EXTENT: u64 = Self::FOUNDING_WORD - 16;
+    pub const EXTENT: u64 = Self::POOL_WORDS - 16;
 
     /// The slots of the parcel table that take new parts into their own bodies.
     pub fn direct_slots(&self) -> Range<u32> {

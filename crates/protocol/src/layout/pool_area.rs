@@ -3,20 +3,20 @@
 use super::{Layout, SettingsWord};
 
 impl Layout {
-    /// The address of the word by which the founders of a pool agree on its founding's id.
-    pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
+    /// The words below lie just before this address.
+    pub(super) const POOL_WORDS: u64 = Self::LEASE_WORDS / 2 - 16;
 
-    /// The address of the incarnation of the node during which the region was formatted. It is zero before format 12.
-    pub const FORMATTED_IN: u64 = Self::FOUNDING_WORD - 24;
+    /// The address of the incarnation of the node during which the region was formatted.
+    pub const FORMATTED_IN: u64 = Self::POOL_WORDS - 24;
 
     /// The address of the microseconds for which the node's machine had run by then, at least.
     pub const FORMATTED_AT: u64 = Self::FORMATTED_IN - 8;
 
     /// The address of the last of its node's stops for which the wardens have vouched, or at which it was blank.
-    pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
+    pub const CONFIRMED_STOP: u64 = Self::POOL_WORDS - 64;
 
-    /// The address of the server's mark, which is the serial of one of the wardens' decisions, or zero. It only rises.
-    pub const CLOSE_WORD: u64 = Self::CONFIRMED_STOP + 8;
+    /// The address of the server's mark, which names one of the wardens' decisions, or is zero.
+    pub const MARK_WORD: u64 = Self::CONFIRMED_STOP + 8;
 
     /// The address of the count of the clients' asks for a newer board. Any value is safe.
     pub const BOARD_ASKS: u64 = 2816;

@@ -171,7 +171,7 @@ impl Layout {
 
 impl super::Layout {
     /// The address of a count of the seats that were taken by members of groups which had no other. Any value is safe.
-    pub const COMEBACKS: u64 = Self::CLOSE_WORD + 8;
+    pub const COMEBACKS: u64 = Self::MARK_WORD + 8;
 
     /// A member adds this to that word while it cannot tell restarted wardens who it is.
     pub const REMINDER: u64 = 1 << 32;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::servers::{ADDRESS_LEN_MAX, Entry, Revision};
-use super::toll::Toll;
+
 use super::view::Map;
 use crate::SERVERS_MAX;
 use crate::council::{decode, encode};
@@ -21,7 +21,7 @@ const SERVERS_IN_A_SECTION: usize = 32;
 /// The start of a copy.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Index {
-    pub founding: u64,
+    pub history: u64,
     pub revision: Revision,
     /// The length and the digest of each section.
     sections: Vec<(u32, u64)>,
@@ -58,7 +58,9 @@ impl Index {
 
 impl Map {
     pub(super) fn sections(&self) -> Vec<Vec<u8>> {
-        let mut rules = encode(&(
+        // Every level begins its first section with the level, so that an older release can say what it lacks.
+        let rules = encode(&(
+            self.level,
             self.pool_id,
             self.key_reload,
             &self.reserved,
@@ -66,27 +68,19 @@ impl Map {
             &self.teams,
             &self.wardens,
         ));
-        rules.extend(self.base.iter().flat_map(encode));
         let end = self.servers.last_key_value().map_or(0, |(last, _)| last + 1);
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        let mut shelves = encode(&(&self.shelves, &self.silent, &self.bygones));
-        if !self.superseded.is_empty() {
-            shelves.extend(encode(&self.superseded));
-        }
-        let mut evictions = encode(&self.evictions);
-        if self.toll != Toll::default() {
-            evictions.extend(encode(&self.toll));
-        }
-        [rules, evictions, shelves].into_iter().chain(servers).collect()
+        let shelves = encode(&(&self.shelves, &self.silent, &self.bygones, &self.superseded));
+        [rules, encode(&self.evictions), shelves].into_iter().chain(servers).collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
     pub(super) fn encode(&self, context: [u64; 2]) -> Vec<u8> {
         let bodies = self.sections();
         let sections = bodies.iter().map(|body| (body.len() as u32, digest(body))).collect();
-        let mut out = encode(&Index { founding: self.founding, revision: self.revision, sections });
+        let mut out = encode(&Index { history: self.history, revision: self.revision, sections });
         out.extend(checksum(context, &out).to_le_bytes());
         out.extend(bodies.concat());
         out
@@ -98,20 +92,16 @@ impl Map {
         let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
             return None;
         };
-        let ((pool_id, key_reload, reserved, limits, teams, wardens), rest) =
-            postcard::take_from_bytes(rules).ok()?;
-        let base = if rest.is_empty() { None } else { Some(decode(rest)?) };
-        let ((shelves, silent, bygones), rest) = postcard::take_from_bytes(shelves).ok()?;
-        let superseded = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+        let (level, pool_id, key_reload, reserved, limits, teams, wardens) = decode(rules)?;
+        let (shelves, silent, bygones, superseded) = decode(shelves)?;
         let mut servers = BTreeMap::new();
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
-        let (evictions, rest) = postcard::take_from_bytes(evictions).ok()?;
-        let toll = if rest.is_empty() { Toll::default() } else { decode(rest)? };
-        let &Index { founding, revision, .. } = index;
+        let evictions = decode(evictions)?;
+        let &Index { history, revision, .. } = index;
         Some(Map {
-            founding,
+            history,
             pool_id,
             revision,
             servers,
@@ -123,9 +113,8 @@ impl Map {
             silent,
             bygones,
             key_reload,
-            base,
             superseded,
-            toll,
+            level,
             wardens,
         })
         .filter(Map::is_plausible)

@@ -1,4 +1,4 @@
-//! The changes to the map that the wardens commit. They lie on disks, so variants are only appended.
+//! The changes to the map that the wardens commit. They are sent between releases, so variants are only appended.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
-use super::view::Map;
-use crate::connection::NodeStart;
+
 use crate::layout::{Geometry, Shelf};
 
 /// A command, with a random number by which a repeat of it is known.
@@ -26,11 +25,6 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are explained with their commands")]
 pub enum Command {
-    /// Makes the newest map that the servers have the wardens' own, unless they have a later one of that founding. The
-    /// revision jumps past all that wardens before this `era` can have given out.
-    Adopt { found: Map, era: u32 },
-    /// Adds the servers of a pool that was founded while the wardens were away.
-    Annex { founded: Map },
     /// Sets or unsets a limit.
     Limit { pattern: String, limit: Option<Limit> },
     /// Forbids a client to take a seat.
@@ -62,8 +56,7 @@ pub enum Command {
     },
     /// Declares a server's rack. An empty name means none.
     Rack { server: usize, added: Revision, rack: String },
-    /// What the log of 94b4ce5a has for [`Groups`](Self::Groups). No keep time was then shorter than the pool's lease.
-    GroupsUnderLongestLease(Change),
+
     /// Sets or unsets the limit of a team.
     TeamLimit { pattern: String, pages: Option<u64> },
     /// Records how many pages some teams have.
@@ -71,26 +64,14 @@ pub enum Command {
     /// Replaces or drops the shelves of some servers' numbers.
     Shelve { changes: Vec<(usize, Option<Shelf>)> },
     /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
-    Ran { server: usize, run: u64, after: Option<u64>, start: NodeStart },
+    Ran { server: usize, run: u64, after: Option<u64> },
     /// Names the servers whose copies of pairs are replaced. No other stays covered.
     Silent { servers: BTreeSet<usize> },
-    /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
-    Resume { found: Map, era: u32, mark: u64, is_provisional: bool, proof: Proof },
+
     /// Shuts out a region whose place a copy has taken.
     Supersede { original: super::RegionRun },
     /// Changes the groups, and not the map. This needs no nonce.
     Groups(Change),
     /// Publishes the list of wardens.
     Wardens(crate::council::WardenList),
-}
-
-/// What cannot have a higher mark than those that a cold start has read. Earlier releases stored a `bool` here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Proof {
-    /// Too few marks were read.
-    Nothing,
-    /// A confirmed decision. Only earlier releases commit this, which opened a share before it was marked.
-    Decisions,
-    /// A confirmed decision, or an open share.
-    Shares,
 }

@@ -24,8 +24,14 @@ pub enum Request {
     Close(Closing),
     /// Gets the [`Troubles`].
     Troubles,
-    /// Gets the servers with which the leader has no session, or why an earlier release cannot say.
+    /// Gets the servers with which the leader has no session.
     Unreached,
+    /// Begins a pool with this [first](Map::first) map, unless there is one, and gets a `Reply`.
+    Create(Box<Map>),
+    /// Has the leader look at a server that was just formatted. The empty reply comes once it is marked, or after a while.
+    Greet(usize),
+    /// Rebuilds the log if that is needed, and gives up these servers. Gets the [`Troubles`] that remain, or a refusal.
+    Recover(Vec<usize>),
 }
 
 /// What the wardens' leader needs an operator for.

@@ -1,177 +1,209 @@
-//! The state machine that the wardens replicate. It has no clock, no randomness and no verbs.
+//! All that the wardens know, and how their leader decides. A decision has no clock, no randomness and no verbs.
+//!
+//! The leader decides on a draft of the state, and [takes](State::take_changes) the changed [rows](super::rows) for the log.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+mod cold_start;
 
 use keelring_verbs::Lifetime;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::command::{Command, Order, Proof};
-use super::groups::{Groups, Trust};
-use super::servers::{Entry, Revision, check_rack, forget_a_machine};
+pub use cold_start::{Era, Findings};
+
+use super::command::{Command, Order};
+use super::groups::Groups;
+use super::lineage::Lineage;
+use super::rows::{Batch, Row, RowChange, Rows, Table};
 use super::view::Map;
 use crate::base::timing::LEASE;
-use crate::connection::NodeStart;
 use crate::council::Replicated;
-use crate::layout::{ClientId, Geometry, ServerState};
+use crate::layout::Geometry;
 use crate::planted;
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
-const NONCES_MAX: usize = 4096;
+const NONCES_MAX: u64 = 4096;
 
 /// How many bygone groups the map lists, so that they leave room for operators' commands.
 const BYGONES_MAX: usize = 1024;
 
+/// The tables of the groups have the numbers from this on.
+const FIRST_OF_GROUPS: u8 = 64;
+
 /// All that the wardens know. The servers store only its [`Map`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
-    map: Map,
+    /// How many batches have made this state.
+    batches: Row<u64>,
+    lineage: Lineage,
+    map: Row<Map>,
     groups: Groups,
     /// The shape of each server's latest format, with which the leader repeats that format.
-    geometries: BTreeMap<usize, Geometry>,
+    geometries: Table<usize, Geometry>,
+    /// The boot and the pod in which each of those formats was last seen.
+    lifetimes: Table<usize, Lifetime>,
     /// The last run of each server's node that a leader has met.
-    runs: BTreeMap<usize, u64>,
-    /// The last era in which the map was compared with the servers' copies.
-    era: Option<u32>,
-    /// The nonces and the outcomes of the last commands, newest first.
-    done: VecDeque<(u64, Result<(), String>)>,
-    /// The boot and the pod in which each server's latest format was last seen.
-    lifetimes: BTreeMap<usize, Lifetime>,
-    /// The start of the last run that was seen to serve each of those formats.
-    starts: BTreeMap<usize, NodeStart>,
+    runs: Table<usize, u64>,
+    /// The nonces and the outcomes of the last commands, in their order.
+    done: Table<u64, (u64, Result<(), String>)>,
     /// Whether a cold start has doubted its log, and the servers have yet to settle that.
-    may_be_old: bool,
+    may_be_old: Row<bool>,
+    /// Whether the wardens have gone on without a proof since the log was last rebuilt.
+    has_guessed: Row<bool>,
 }
 
 impl Replicated for State {
-    type Command = Order;
-    type Outcome = Result<(), String>;
+    type Command = Batch;
+    /// Whether the batch was decided on this state.
+    type Outcome = bool;
 
     fn doubt(&mut self) {
-        self.may_be_old = true;
+        *self.may_be_old = true;
     }
 
-    /// A command that is refused changes nothing, and says why.
-    fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
-        let is_old = matches!(command, Command::GroupsUnderLongestLease(_));
-        if let Command::Groups(change) | Command::GroupsUnderLongestLease(change) = command {
-            let least_keep = if is_old { self.longest_lease() } else { LEASE };
-            self.groups.apply(change, &self.map, least_keep);
-            self.update_toll();
+    fn apply(&mut self, Batch { after, rows }: Batch) -> bool {
+        let fits = after == *self.batches || planted!("batch-fits-any-state");
+        if fits {
+            // The warden's run ends, and it says why. To skip a row would split the wardens.
+            self.put(&rows).expect("the log has a row of a later release; upgrade this warden");
+        }
+        fits
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut all = self.clone();
+        all.tables().into_iter().for_each(|table| table.touch_all());
+        all.groups.tables().into_iter().for_each(|table| table.touch_all());
+        all.changed_rows().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<State, D::Error> {
+        let mut state = State::default();
+        let outcome = state.put(&Vec::deserialize(deserializer)?).map(|()| state);
+        outcome.ok_or_else(|| serde::de::Error::custom("a row cannot be read"))
+    }
+}
+
+/// The rows.
+impl State {
+    /// A table's place here is its number in the log, so tables are only appended.
+    fn tables(&mut self) -> [&mut dyn Rows; 10] {
+        [
+            &mut self.batches,
+            &mut self.lineage.tip,
+            &mut self.lineage.earlier,
+            &mut self.map,
+            &mut self.geometries,
+            &mut self.lifetimes,
+            &mut self.runs,
+            &mut self.done,
+            &mut self.may_be_old,
+            &mut self.has_guessed,
+        ]
+    }
+
+    fn changed_rows(&mut self) -> Vec<RowChange> {
+        let mut rows = Vec::new();
+        (0..).zip(self.tables()).for_each(|(number, it)| it.take_changes(number, &mut rows));
+        let of_groups = (FIRST_OF_GROUPS..).zip(self.groups.tables());
+        of_groups.for_each(|(number, it)| it.take_changes(number, &mut rows));
+        rows
+    }
+
+    fn put(&mut self, rows: &[RowChange]) -> Option<()> {
+        rows.iter().try_for_each(|row| match row.table.checked_sub(FIRST_OF_GROUPS) {
+            Some(table) => self.groups.put(table.into(), row),
+            None => self.tables().get_mut(usize::from(row.table))?.apply(row),
+        })
+    }
+
+    /// What the decisions since the last call have changed.
+    pub fn take_changes(&mut self) -> Batch {
+        let after = *self.batches;
+        *self.batches += 1;
+        Batch { after, rows: self.changed_rows() }
+    }
+}
+
+/// The decisions.
+impl State {
+    /// Decides a command. One that is refused changes nothing, and says why.
+    pub fn decide(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
+        if !self.map.has_servers() {
+            return Err(Map::NO_POOL.into());
+        } else if let Command::Groups(change) = command {
+            let before = (self.groups.decided(), self.map.revision());
+            self.groups.apply(change, &self.map, LEASE);
             self.list_bygones();
+            if before != (self.groups.decided(), self.map.revision()) {
+                self.lineage.decide_in(self.lineage.tip.era);
+            }
             return Ok(());
-        } else if let Command::Ran { server, run, after, start } = command {
+        } else if let Command::Ran { server, run, after } = command {
             if after.is_some() && ![after, Some(run)].contains(&self.run(server)) {
                 return Err("another run has come between".into());
             }
             self.runs.insert(server, run);
-            self.starts.insert(server, start);
             return Ok(());
         }
-        if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
+        if let Some((_, outcome)) = self.done.values().find(|(earlier, _)| *earlier == nonce)
             && !planted!("repeated-command-applied")
         {
             return outcome.clone();
         }
         let outcome = self.obey(command);
-        self.done.truncate(NONCES_MAX - 1);
-        self.done.push_front((nonce, outcome.clone()));
+        let number = self.done.last_key_value().map_or(NONCES_MAX, |(last, _)| last + 1);
+        self.done.remove(&(number - NONCES_MAX));
+        self.done.insert(number, (nonce, outcome.clone()));
         outcome
     }
-}
 
-impl State {
     fn obey(&mut self, command: Command) -> Result<(), String> {
-        let is_allowed = command.may_be_provisional() || matches!(command, Command::Resume { .. });
-        if self.map.is_provisional() && !is_allowed {
-            return Err("the wardens were waiting for a silent server; run this again".into());
-        }
-        let (mut next, era_before) = (self.map.clone(), self.era);
-        next.revision.0 = next.revision.0.saturating_add(1);
+        let mut next = self.next_map();
         next.obey(&command)?;
         next.expect_room()?;
-        self.geometries.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
-        self.starts.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
-        self.lifetimes.retain(|at, _| self.geometries.contains_key(at));
-        match command {
-            Command::Adopt { era, .. } | Command::Resume { era, .. } => self.era = Some(era),
-            _ if self.era.is_none() => return Err("the wardens have no map yet".into()),
-            Command::Add { server, geometry, lifetime, .. }
-            | Command::Formatted { server, geometry, lifetime, .. } => {
-                self.geometries.insert(server, geometry);
-                self.lifetimes.insert(server, lifetime);
-            }
-            _ => {}
+        self.follow(next, matches!(command, Command::Remove { is_lost: false, .. }));
+        if let Command::Add { server, geometry, lifetime, .. }
+        | Command::Formatted { server, geometry, lifetime, .. } = command
+        {
+            self.geometries.insert(server, geometry);
+            self.lifetimes.insert(server, lifetime);
         }
-        let is_orderly = matches!(command, Command::Remove { is_lost: false, .. });
-        self.groups.follow(&self.map, &next, is_orderly);
-        let is_cold = self.era != era_before;
-        match &command {
-            Command::Adopt { found, .. } => self.resume(found, &next, (0, Proof::Nothing), is_cold),
-            Command::Resume { found, mark, proof, .. } => {
-                self.resume(found, &next, (*mark, *proof), is_cold)
-            }
-            _ if is_orderly => {}
-            _ => next.note_unknown_toll(&self.map),
-        }
-        next.toll = next.toll_of(&self.groups);
-        self.map = next;
-        self.list_bygones();
+        self.lineage.decide_in(self.lineage.tip.era);
         Ok(())
     }
 
-    /// Tells the groups of an adoption, which has `found` one map and makes the `next`.
-    fn resume(&mut self, found: &Map, next: &Map, (mark, proof): (u64, Proof), is_cold: bool) {
-        let may_have_forgotten = !next.is_provisional()
-            && std::mem::take(&mut self.may_be_old)
-            && proof == Proof::Nothing
-            && !planted!("doubted-log-passes-for-current");
-        let State { map, groups, .. } = self;
-        if !(map.is_fixed() && found.is_fixed()) {
-            let has_forgotten =
-                found.rank() > map.rank() || groups.is_behind(mark) || may_have_forgotten;
-            // Within an era, a share may be opened just after its server's survey.
-            if is_cold {
-                groups.demand_proofs(map, next);
-            }
-            let trust = match proof {
-                _ if has_forgotten => Trust::Behind,
-                _ if next.is_provisional() => Trust::Pending,
-                Proof::Shares => Trust::Proven,
-                Proof::Nothing | Proof::Decisions => Trust::Unproven,
-            };
-            groups.start_cold(next, mark, trust);
-            if found.is_inherited() && (map.is_fixed() || map.is_foreign_to(found)) {
-                groups.begin_to_inherit();
-                found.disinherited().into_iter().for_each(|server| groups.doubt_names(server));
-            } else if has_forgotten {
-                next.forgotten_loss(map).into_iter().for_each(|server| groups.doubt_names(server));
-            }
-        }
-        if !next.is_provisional() {
-            groups.note_adoption();
-        }
+    fn next_map(&self) -> Map {
+        let mut next = (*self.map).clone();
+        next.revision.0 = next.revision.0.saturating_add(1);
+        next
     }
 
-    fn update_toll(&mut self) {
-        let toll = self.map.toll_of(&self.groups);
-        if std::mem::replace(&mut self.map.toll, toll) != toll {
-            self.map.revision.0 = self.map.revision.0.saturating_add(1);
-        }
+    /// Takes the next map. Unless that `is_orderly`, the formats that it lacks are lost with their parts.
+    fn follow(&mut self, next: Map, is_orderly: bool) {
+        self.geometries.retain(|&at| next.latest_format_id(at) == self.map.latest_format_id(at));
+        self.lifetimes.retain(|at| self.geometries.contains_key(at));
+        self.groups.follow(&self.map, &next, is_orderly);
+        *self.map = next;
+        self.list_bygones();
     }
 
     /// Gives the map the bygone groups, if they fit. No close is confirmed that needs one which the map lacks.
     fn list_bygones(&mut self) {
         let bygones = self.groups.bygones();
         if *bygones != self.map.bygones && bygones.len() <= BYGONES_MAX {
-            let before = std::mem::replace(&mut self.map.bygones, bygones.clone());
-            match self.map.expect_room() {
-                Ok(()) => self.map.revision.0 = self.map.revision.0.saturating_add(1),
-                Err(_) => self.map.bygones = before,
+            let next = Map { bygones: bygones.clone(), ..self.next_map() };
+            if next.expect_room().is_ok() {
+                *self.map = next;
             }
         }
     }
+}
 
+/// What the leader reads.
+impl State {
     /// The pool's map.
     pub fn map(&self) -> &Map {
         &self.map
@@ -182,156 +214,43 @@ impl State {
         &self.groups
     }
 
-    /// Whether the map has been compared with the servers' copies since the cold start of this era.
-    pub fn is_adopted_in(&self, era: u32) -> bool {
-        self.era == Some(era)
+    /// Whether the log has been found current, or been rebuilt, since the cold start that drew this id.
+    pub fn is_current_in(&self, era: u64) -> bool {
+        self.map.has_servers() && self.lineage.tip.era == era
     }
 
-    #[doc(hidden)]
+    /// Counts the decisions that must outlast the wardens' disks.
+    pub fn index(&self) -> u64 {
+        self.lineage.tip.index
+    }
+
+    /// The word by which a server names the latest of those.
+    pub fn mark(&self) -> u64 {
+        self.lineage.mark()
+    }
+
+    /// Whether the log has the decision that a mark names. Zero names none.
+    pub fn contains(&self, mark: u64) -> bool {
+        self.lineage.contains(mark)
+    }
+
+    /// Whether the wardens' disks are doubted.
     pub fn may_be_old(&self) -> bool {
-        self.may_be_old
+        *self.may_be_old
     }
 
-    #[doc(hidden)]
+    /// The last run of a server's node that a leader has met.
     pub fn run(&self, server: usize) -> Option<u64> {
         self.runs.get(&server).copied()
     }
 
-    #[doc(hidden)]
-    pub fn start(&self, server: usize) -> Option<NodeStart> {
-        self.starts.get(&server).copied()
-    }
-
-    fn longest_lease(&self) -> Duration {
-        let leases = self.map.members().filter_map(|at| Some(self.geometry(at)?.lease));
-        leases.max().unwrap_or(LEASE)
-    }
-
-    #[doc(hidden)]
+    /// The boot and the pod in which a server's latest format was last seen.
     pub fn lifetime(&self, server: usize) -> Option<Lifetime> {
         self.lifetimes.get(&server).copied()
     }
 
-    #[doc(hidden)]
+    /// The shape of a server's latest format.
     pub fn geometry(&self, server: usize) -> Option<Geometry> {
         self.geometries.get(&server).copied()
-    }
-}
-
-impl Map {
-    /// The revision is already that of the command. A refusal may leave half of the change.
-    fn obey(&mut self, command: &Command) -> Result<(), String> {
-        let now = self.revision;
-        match *command {
-            Command::Adopt { ref found, era } => self.adopt(found, era, false),
-            Command::Resume { ref found, era, is_provisional, .. } => {
-                self.adopt(found, era, is_provisional)
-            }
-            Command::Annex { ref founded } => {
-                for (&server, Entry { address, format, .. }) in &founded.servers {
-                    if self.expect_vacant(server, address).is_ok() {
-                        self.reserved.remove(&server);
-                        let entry = self.servers.entry(server).or_default();
-                        entry.succeed(address, format.clone(), now);
-                    }
-                }
-            }
-            Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
-            Command::Evict { client } => self.evictions.add(ClientId(client)),
-            Command::Wardens(ref list) => self.wardens.clone_from(list),
-            Command::ReloadKeys => self.key_reload = now,
-            Command::Reserve { server, ref address } => {
-                self.expect_vacant(server, address)?;
-                if self.reserved.iter().any(|(other, at)| at == address && *other != server) {
-                    return Err("somebody else is adding that node; run this again".into());
-                }
-                self.reserved.insert(server, address.clone());
-            }
-            Command::Add { server, ref address, ref rack, ref format, .. } => {
-                check_rack(rack)?;
-                let is_later = self.latest_format(server).is_none_or(|latest| latest < format);
-                if self.reserved.remove(&server).as_ref() != Some(address) || !is_later {
-                    return Err(format!("server {server} was added meanwhile; run this again"));
-                }
-                let entry = self.servers.entry(server).or_default();
-                entry.succeed(address, Some(format.clone()), now);
-                entry.rack.clone_from(rack);
-                forget_a_machine(&mut self.servers);
-            }
-            Command::Drain { server, added, is_draining } => {
-                let entry = self.machine(server, added)?;
-                let state = if is_draining { ServerState::Draining } else { ServerState::Active };
-                if std::mem::replace(&mut entry.state, state) != state {
-                    entry.revised = now;
-                }
-                if self.servers.values().all(|entry| entry.state != ServerState::Active) {
-                    return Err(format!("only server {server} lends pages; add another first"));
-                }
-            }
-            Command::Remove { server, drained, is_lost } => {
-                self.remove(server, drained, is_lost)?
-            }
-            Command::Formatted { server, replaces, ref format, .. } => {
-                let entry = self.member(server)?;
-                if ![replaces, Some(format.id)].contains(&entry.format_id())
-                    && !planted!("late-format-recorded")
-                {
-                    return Err(format!(
-                        "server {server} was formatted by somebody else meanwhile"
-                    ));
-                }
-                entry.format = Some(format.clone());
-            }
-            Command::Rack { server, added, ref rack } => {
-                check_rack(rack)?;
-                self.machine(server, added)?.rack.clone_from(rack);
-            }
-            Command::TeamLimit { ref pattern, pages } => self.teams.set(pattern, pages)?,
-            Command::TeamUse { ref counts } => {
-                for (pattern, used) in counts {
-                    self.teams.0.entry(pattern.clone()).and_modify(|team| team.used = *used);
-                }
-            }
-            Command::Silent { ref servers } => self.silent.clone_from(servers),
-            Command::Shelve { ref changes } => {
-                for (number, shelf) in changes {
-                    self.shelves.remove(number);
-                    self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
-                }
-            }
-            Command::Supersede { original } => self.supersede(original),
-            Command::Groups(_) | Command::GroupsUnderLongestLease(_) | Command::Ran { .. } => {}
-        }
-        Ok(())
-    }
-
-    fn remove(&mut self, server: usize, drained: Revision, is_lost: bool) -> Result<(), String> {
-        if is_lost && self.reserved.remove(&server).is_some()
-            || self.has_heard_of(server) && !self.lists(server)
-        {
-            return Ok(());
-        }
-        let now = self.revision;
-        let entry = self.member(server)?;
-        if entry.state == ServerState::Active
-            || entry.revised != drained && !planted!("removal-of-a-later-drain")
-        {
-            return Err(format!("server {server} has lent pages again; see `keelring status`"));
-        }
-        (entry.state, entry.revised) = (ServerState::Removed, now);
-        Ok(())
-    }
-
-    fn member(&mut self, server: usize) -> Result<&mut Entry, String> {
-        let entry = self.servers.get_mut(&server).filter(|it| it.state != ServerState::Removed);
-        entry.ok_or_else(|| format!("there is no server {server}; see `keelring status`"))
-    }
-
-    fn machine(&mut self, server: usize, added: Revision) -> Result<&mut Entry, String> {
-        let entry = Some(self.member(server)?)
-            .filter(|entry| entry.added == added || planted!("command-strikes-a-successor"));
-        entry.ok_or_else(|| {
-            format!("another machine has become server {server}; see `keelring status`")
-        })
     }
 }

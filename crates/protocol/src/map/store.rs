@@ -49,8 +49,8 @@ pub async fn load_beside(conn: &Connection, known: &Map) -> Result<Stored, Fault
 pub async fn load_news(conn: &Connection, known: &RefCell<Map>) -> Result<Stored, Fault> {
     let at_hand = |index: &Index| {
         let known = known.borrow();
-        let is_old = index.founding == known.founding && index.revision <= known.revision();
-        (known.is_fixed() || !is_old).then(|| known.sections())
+        let is_old = index.history == known.history && index.revision <= known.revision();
+        (!is_old).then(|| known.sections())
     };
     load_with(conn, &at_hand).await
 }
@@ -59,7 +59,7 @@ pub async fn load_news(conn: &Connection, known: &RefCell<Map>) -> Result<Stored
 type AtHand<'a> = &'a dyn Fn(&Index) -> Option<Vec<Vec<u8>>>;
 
 async fn load_with(conn: &Connection, at_hand: AtHand<'_>) -> Result<Stored, Fault> {
-    let empty = || Map::of_founding(conn.standing.founding);
+    let empty = || Map::of_history(conn.standing.history);
     loop {
         let word = conn.settings_word();
         if word.copy_len() == 0 {
@@ -88,7 +88,7 @@ async fn read_copy(
     let index = Index::decode(start, context(&conn.layout, word.current));
     let index = index.filter(|(_, places)| places.iter().all(|place| place.end <= len));
     let Some((index, places)) = index else { return Ok(None) };
-    let Some(own) = at_hand(&index) else { return Ok(Some(Map::of_founding(index.founding))) };
+    let Some(own) = at_hand(&index) else { return Ok(Some(Map::of_history(index.history))) };
 
     let had = Vec::from_iter(places.iter().enumerate().map(|(at, place)| {
         let own = || own.get(at).map(Vec::as_slice).filter(|bytes| index.describes(at, bytes));
@@ -125,7 +125,7 @@ async fn publish_beside(conn: &Connection, map: &Map, known: &Map) -> Result<Sto
         let mut newest = map.clone();
         newest.advance(&stored.map);
         // A superseded region gets the map, which then turns away the clients that reach no other server.
-        newest.admit_format(conn.server, conn.standing.founding, &super::FormatRecord::of(conn))?;
+        newest.admit_format(conn.server, conn.standing.history, &super::FormatRecord::of(conn))?;
         if newest == stored.map && !stored.is_corrupt {
             return Ok(stored);
         }

@@ -6,14 +6,26 @@ use crate::SERVERS_MAX;
 use crate::council::{Replicated, decode, encode};
 use crate::layout::{ClientId, Geometry, NAME_LEN_MAX, SettingsWord};
 
-fn apply(state: &mut State, command: Command) -> Result<(), String> {
-    state.apply(Order { nonce: fastrand::u64(..), command })
+/// Decides, and checks that a follower gets the same state from the changed rows.
+fn replicated<T>(state: &mut State, decide: impl FnOnce(&mut State) -> T) -> T {
+    let mut follower = state.clone();
+    let outcome = decide(state);
+    assert!(follower.apply(state.take_changes()) && follower == *state);
+    outcome
 }
 
-fn adopted(file: &[&str]) -> State {
-    let (mut state, mut found) = (State::default(), Map::of_founding(u64::MAX));
-    found.found(&Vec::from_iter(file.iter().map(|&at| at.into())), &[].into());
-    apply(&mut state, Command::Adopt { found, era: 1 << 16 }).unwrap();
+fn apply(state: &mut State, command: Command) -> Result<(), String> {
+    replicated(state, |it| it.decide(Order { nonce: fastrand::u64(..), command }))
+}
+
+fn era(id: u64) -> Era {
+    Era { id, number: 1 << 16, wardens: Default::default() }
+}
+
+fn created(file: &[&str]) -> State {
+    let (mut state, file) = (State::default(), Vec::from_iter(file.iter().map(|&at| at.into())));
+    let first = Map::first(0, (&file, &[].into()), &[].into(), &[].into()).unwrap();
+    replicated(&mut state, |it| it.create(first, u64::MAX, &era(1)));
     state
 }
 
@@ -56,7 +68,7 @@ fn read(bytes: &[u8], context: [u64; 2]) -> Option<Map> {
 
 #[test]
 fn a_map_survives_its_bytes_and_no_damage_goes_unseen() {
-    let mut state = adopted(&["a:1", "", "c:1"]);
+    let mut state = created(&["a:1", "", "c:1"]);
     add(&mut state, 70, "d:1").unwrap();
     remove(&mut state, 0);
     apply(&mut state, limit("*", Some(Limit::Pages(7)))).unwrap();
@@ -75,19 +87,19 @@ fn a_map_survives_its_bytes_and_no_damage_goes_unseen() {
 #[test]
 fn text_with_a_terminal_escape_is_neither_committed_nor_decoded() {
     for text in ["\x1b[2J:7400", "\u{9b}2J"] {
-        assert_eq!(read(&adopted(&[text]).map().encode([0, 0]), [0, 0]), None);
-        let mut state = adopted(&["a:1"]);
+        assert_eq!(read(&created(&[text]).map().encode([0, 0]), [0, 0]), None);
+        let mut state = created(&["a:1"]);
         assert!(add(&mut state, 1, text).is_err());
         let rack = Command::Rack { server: 0, added: Revision(0), rack: text.into() };
         assert!(apply(&mut state, rack).is_err() && apply(&mut state, limit(text, None)).is_err());
-        assert_eq!(state.map(), adopted(&["a:1"]).map());
+        assert_eq!(state.map(), created(&["a:1"]).map());
     }
 }
 
 #[test]
 fn the_largest_map_fits_its_buffer_and_a_reader_of_one_change_fetches_little_of_it() {
     let address = |server: usize| format!("{server:037}:7400");
-    let mut state = adopted(&[&address(0)]);
+    let mut state = created(&[&address(0)]);
     for server in 1..SERVERS_MAX {
         add(&mut state, server, &address(server)).unwrap();
     }
@@ -113,7 +125,7 @@ fn the_largest_map_fits_its_buffer_and_a_reader_of_one_change_fetches_little_of_
 
 #[test]
 fn the_closest_pattern_sets_a_clients_limit() {
-    let mut state = adopted(&["a:1"]);
+    let mut state = created(&["a:1"]);
     let (pages, long) = (|count| Some(Limit::Pages(count)), "x".repeat(NAME_LEN_MAX));
     for (pattern, most) in [
         ("*", pages(1)),
@@ -134,7 +146,7 @@ fn the_closest_pattern_sets_a_clients_limit() {
 #[test]
 fn only_a_later_addition_undoes_a_removal() {
     let file = ["a:1", "b:1", "c:1"];
-    let (mut state, file) = (adopted(&file), file.map(String::from));
+    let (mut state, file) = (created(&file), file.map(String::from));
     remove(&mut state, 1);
     let undrain = Command::Drain { server: 1, added: Revision(0), is_draining: false };
     assert!(apply(&mut state, undrain).is_err());
@@ -148,7 +160,7 @@ fn only_a_later_addition_undoes_a_removal() {
 
 #[test]
 fn a_reserved_number_is_for_one_node_only() {
-    let mut state = adopted(&["a:1"]);
+    let mut state = created(&["a:1"]);
     apply(&mut state, Command::Reserve { server: 1, address: "b:1".into() }).unwrap();
     for (server, address) in [(1, "c:1"), (2, "b:1"), (2, "a:1"), (0, "c:1")] {
         assert!(add(&mut state, server, address).is_err());
@@ -160,7 +172,7 @@ fn a_reserved_number_is_for_one_node_only() {
 
 #[test]
 fn a_number_remembers_its_last_machines_through_any_removal() {
-    let (mut state, address) = (adopted(&["a:1"]), |machine| format!("{machine}:1"));
+    let (mut state, address) = (created(&["a:1"]), |machine| format!("{machine}:1"));
     for machine in 0..=EARLIER_MACHINES_MAX + 1 {
         add(&mut state, 1, &address(machine)).unwrap();
         remove(&mut state, 1);
@@ -171,7 +183,7 @@ fn a_number_remembers_its_last_machines_through_any_removal() {
 
 #[test]
 fn months_of_changes_forget_no_limit_that_is_set() {
-    let mut state = adopted(&["a:1"]);
+    let mut state = created(&["a:1"]);
     apply(&mut state, limit("*", Some(Limit::Pages(7)))).unwrap();
     for round in 0..3_000 {
         for most in [Some(Limit::Unlimited), None] {
@@ -185,73 +197,115 @@ fn months_of_changes_forget_no_limit_that_is_set() {
 }
 
 #[test]
-fn a_file_adds_no_server_to_a_founded_pool_and_needs_to_list_only_one() {
+fn a_file_adds_no_server_to_a_pool_and_needs_to_list_only_one() {
     let file = ["route:1", "", "c:1"].map(String::from);
-    assert_eq!(adopted(&["a:1", "b:1"]).map().addresses(&file), ["route:1", "b:1"]);
+    assert_eq!(created(&["a:1", "b:1"]).map().addresses(&file), ["route:1", "b:1"]);
 }
 
-#[test]
-fn a_provisional_map_gives_way_to_a_forgotten_one_and_keeps_its_own_changes() {
-    let mut old = adopted(&["a:1", "b:1", "c:1"]);
-    let limit = Command::Limit { pattern: "job".into(), limit: Some(Limit::Pages(5)) };
-    let mut forgotten = old.clone();
-    apply(&mut forgotten, limit.clone()).unwrap();
-    let resume = |found: &Map, is_provisional| Command::Resume {
-        proof: Proof::Nothing,
-        found: found.clone(),
-        era: 1 << 17,
-        mark: 0,
-        is_provisional,
-    };
-    let provisionally = resume(old.map(), true);
-    apply(&mut old, provisionally).unwrap();
-    assert!(apply(&mut old, limit).is_err());
-    remove(&mut old, 2);
-    apply(&mut old, Command::Evict { client: 7 }).unwrap();
-    assert!(!forgotten.map().clone().advance(old.map()));
-
-    let mut provisional = old.map().clone();
-    apply(&mut old, resume(forgotten.map(), false)).unwrap();
-    assert!(provisional.advance(old.map()) && !old.map().is_provisional());
-    assert_eq!(old.map().limit_of("job"), Some(5));
-    assert!(!old.map().lists(2) && old.map().is_evicted(ClientId(7)));
-    assert_eq!(old.groups().forgotten_loss(), Some(2));
+fn attend(state: &mut State, (client, ticket): (u64, u64), stay: Stay, job: Option<&str>) {
+    let (name, lease) = Default::default();
+    let joins = Vec::from_iter(job.map(|it| (it.into(), Default::default())));
+    let attendance = Attendance { client, name, ticket, call: ticket, stay, joins, lease };
+    apply(state, Command::Groups(Change::Attend { attendance, random: fastrand::u64(..) }))
+        .unwrap();
 }
 
-/// Whether a group without shares is flagged if an unsurveyed server is lost after these cold starts.
-fn is_flagged_after(cold_starts: &[(Proof, bool)]) -> bool {
-    let mut state = adopted(&["a:1", "b:1", "c:1"]);
-    let (name, homes, renews) = Default::default();
-    let (stay, joins) = (Stay::Only(Vec::new()), vec![("job".into(), Default::default())]);
-    let attendance = Attendance { client: 1, name, ticket: 1, call: 1, stay, joins, homes, renews };
-    apply(&mut state, Command::Groups(Change::Attend { attendance, random: 7 })).unwrap();
-    for (era, &(proof, is_provisional)) in (1 << 17..).zip(cold_starts) {
-        let found = state.map().clone();
-        apply(&mut state, Command::Resume { found, era, mark: 0, is_provisional, proof }).unwrap();
-        state = decode(&encode(&state)).unwrap();
-    }
-    let added = state.map().added_at(2);
-    apply(&mut state, Command::Drain { server: 2, added, is_draining: true }).unwrap();
-    let drained = state.map().revised_at(2);
-    apply(&mut state, Command::Remove { server: 2, drained, is_lost: true }).unwrap();
-    state.groups().living().next().unwrap().1.lost_on.is_some()
+fn join(state: &mut State, client: u64, job: &str) {
+    attend(state, (client, 1), Stay::Except(Vec::new()), Some(job));
+}
+
+fn is_flagged(state: &State, job: &str) -> bool {
+    state.groups().get(state.groups().named(job).unwrap()).unwrap().lost_on.is_some()
 }
 
 #[test]
 fn only_a_proven_log_knows_what_an_unsurveyed_server_had() {
-    let (proven, unproven) = ((Proof::Shares, false), (Proof::Nothing, false));
-    let provisional = (Proof::Nothing, true);
-    assert!(!is_flagged_after(&[proven]) && !is_flagged_after(&[provisional, proven, proven]));
-    assert!(is_flagged_after(&[unproven]) && is_flagged_after(&[proven, provisional]));
-    assert!(is_flagged_after(&[proven, unproven]) && is_flagged_after(&[unproven, proven]));
-    assert!(is_flagged_after(&[unproven, provisional, proven]));
+    let is_flagged_after = |proofs: &[bool]| {
+        let mut state = created(&["a:1", "b:1", "c:1"]);
+        join(&mut state, 1, "job");
+        for (id, &is_proven) in (2..).zip(proofs) {
+            replicated(&mut state, |it| it.resume(&era(id), is_proven));
+            state = decode(&encode(&state)).unwrap();
+        }
+        replicated(&mut state, |it| it.give_up(&[2])).unwrap();
+        is_flagged(&state, "job")
+    };
+    assert!(!is_flagged_after(&[true]) && !is_flagged_after(&[true, true]));
+    assert!([&[false][..], &[true, false], &[false, true]].into_iter().all(is_flagged_after));
 }
 
 #[test]
-fn the_cold_start_in_an_earlier_releases_log_has_its_old_outcome() {
-    let [unproven, proven] = [false, true].map(|it| decode::<Proof>(&encode(&it)).unwrap());
-    assert_eq!((unproven, proven), (Proof::Nothing, Proof::Decisions));
-    assert!(is_flagged_after(&[(proven, false)]));
-    let trust = [false, true].map(|it| decode::<groups::Trust>(&encode(&it)));
-    assert_eq!(trust, [groups::Trust::Unproven, groups::Trust::Behind].map(Some));
+fn a_join_writes_few_bytes_however_large_the_state_is() {
+    let mut state = created(&["a:1"]);
+    (1..300).for_each(|client| {
+        join(&mut state, client, if client % 2 == 0 { "large" } else { "other" })
+    });
+    attend(&mut state, (2, 2), Stay::Only(Vec::new()), None);
+    let (stay, joins, (name, lease)) =
+        (Stay::Except(Vec::new()), vec![("large".into(), Default::default())], Default::default());
+    let attendance = Attendance { client: 999, name, ticket: 1, call: 1, stay, joins, lease };
+    state
+        .decide(Order {
+            nonce: 0,
+            command: Command::Groups(Change::Attend { attendance, random: 1 }),
+        })
+        .unwrap();
+    assert!(encode(&state.take_changes()).len() < 150);
+    assert_eq!(decode(&encode(&state)), Some(state));
+}
+
+#[test]
+fn a_batch_fits_only_the_state_on_which_it_was_decided() {
+    let mut state = created(&["a:1"]);
+    let mut deposed = state.clone();
+    apply(&mut state, Command::Evict { client: 1 }).unwrap();
+    deposed.decide(Order { nonce: 1, command: Command::ReloadKeys }).unwrap();
+    let before = state.clone();
+    assert!(!state.apply(deposed.take_changes()));
+    assert_eq!(state, before);
+}
+
+#[test]
+fn a_log_lacks_a_forgotten_mark_however_far_it_goes_on() {
+    let mut old = created(&["a:1"]);
+    let (known, mut forgotten) = (old.mark(), old.clone());
+    apply(&mut forgotten, Command::ReloadKeys).unwrap();
+    replicated(&mut old, |it| it.resume(&era(2), false));
+    (0..5).for_each(|_| apply(&mut old, Command::ReloadKeys).unwrap());
+    assert!(old.contains(known) && old.contains(old.mark()) && !old.contains(forgotten.mark()));
+}
+
+#[test]
+fn a_rebuild_takes_the_newest_map_and_every_mark_and_flags_every_group() {
+    let mut old = created(&["a:1", "b:1"]);
+    join(&mut old, 1, "job");
+    let mut forgotten = old.clone();
+    add(&mut forgotten, 2, "c:1").unwrap();
+    let (map, mark) = (forgotten.map().clone(), forgotten.mark());
+    let regions = vec![(2, map.latest_format(2).unwrap().clone(), mark)];
+    let all = Findings { map: map.clone(), regions: Vec::new(), lost: vec![0, 1, 2] };
+    assert!(replicated(&mut old, |it| it.rebuild(&all, &era(2))).is_err() && !old.is_current_in(2));
+
+    replicated(&mut old, |it| it.rebuild(&Findings { map, regions, lost: vec![1] }, &era(2)))
+        .unwrap();
+    assert!(
+        old.is_current_in(2)
+            && old.contains(mark)
+            && old.map().revision() > forgotten.map().revision()
+    );
+    assert!(
+        old.map().members().eq([0, 2]) && old.groups().is_rebuilding() && is_flagged(&old, "job")
+    );
+    assert_eq!(old.groups().forgotten_loss(), Some(1));
+}
+
+#[test]
+fn a_rebuild_flags_new_groups_only_after_a_loss_or_a_start_without_a_proof() {
+    for is_proven in [true, false] {
+        let mut state = created(&["a:1"]);
+        replicated(&mut state, |it| it.resume(&era(2), is_proven));
+        let findings = Findings { map: state.map().clone(), ..Findings::default() };
+        replicated(&mut state, |it| it.rebuild(&findings, &era(3))).unwrap();
+        assert_eq!(state.groups().forgotten_loss().is_none(), is_proven);
+    }
 }

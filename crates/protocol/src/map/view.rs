@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keelring_verbs::Level;
 use serde::{Deserialize, Serialize};
 
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
@@ -22,15 +23,15 @@ const ROOM: usize = SettingsWord::BUFFER_LEN
 /// The most bytes that a shelf takes in a copy, apart from its doubts.
 const SHELF_LEN: usize = 104;
 
-/// So many low bits of a revision count the commands since the last adoption.
+/// So many low bits of a revision count the commands since the last cold start.
 pub(super) const COMMAND_BITS: u32 = 32;
 
 /// A pool's servers, limits and evictions. The default has no limits and no list of servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
-    /// Drawn when a blank pool is formatted, and zero if the map is of no pool yet. Revisions of
-    /// different foundings are never compared.
-    pub founding: u64,
+    /// Drawn at the pool's first format, and zero if the map is of no pool yet. Revisions of different histories are
+    /// never compared.
+    pub history: u64,
     /// The id in the headers of the pool's servers. A format keeps it if the pool file has none.
     pub(crate) pool_id: u64,
     pub(super) revision: Revision,
@@ -47,11 +48,11 @@ pub struct Map {
     pub bygones: Bygones,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
-    /// If the map is [provisional](super::adoption), the last revision that was not.
-    pub(super) base: Option<Revision>,
+
     /// The regions whose place a copy has taken, newest first.
     pub(super) superseded: Vec<super::RegionRun>,
-    pub(super) toll: super::toll::Toll,
+    /// The [`Level`] of what may be stored.
+    pub(super) level: u8,
     pub(super) wardens: crate::council::WardenList,
 }
 
@@ -64,14 +65,19 @@ impl Map {
         &self.wardens
     }
 
+    /// Why wardens that have no pool refuse a command.
+    #[doc(hidden)]
+    pub const NO_POOL: &str = "the wardens have no pool; run `keelring format` for a new one, or `keelring recover` \
+ if they have lost their logs";
+
+    /// The level of what may be stored, which only `keelring upgrade` raises.
+    pub fn level(&self) -> Level {
+        Level(self.level)
+    }
+
     /// A number that each change by the wardens raises.
     pub fn revision(&self) -> Revision {
         self.revision
-    }
-
-    /// Whether this is the map of a pool that has not had a warden yet.
-    pub fn is_fixed(&self) -> bool {
-        self.revision == Revision::default()
     }
 
     /// Each limit that is set, by its pattern. A pattern is a client's name, or the start of a name
@@ -126,7 +132,7 @@ impl Map {
     pub fn server_state(&self, server: usize) -> ServerState {
         match self.servers.get(&server) {
             Some(entry) => entry.state,
-            None if self.is_founded() && !planted!("file-makes-a-member") => ServerState::Removed,
+            None if self.has_servers() && !planted!("file-makes-a-member") => ServerState::Removed,
             None => ServerState::Active,
         }
     }
@@ -162,7 +168,7 @@ impl Map {
     /// The same, with the file's route to each `added` server that is still a member.
     #[doc(hidden)]
     pub fn routes(&self, file: &[String], added: &AddedServers) -> Vec<String> {
-        let last = match self.is_founded() && !planted!("file-makes-a-member") {
+        let last = match self.has_servers() && !planted!("file-makes-a-member") {
             true => self.members().last(),
             false => file.iter().rposition(|address| !address.is_empty()),
         };
@@ -202,60 +208,26 @@ impl Map {
 impl Map {
     /// An empty map of this founding.
     #[doc(hidden)]
-    pub fn of_founding(founding: u64) -> Map {
-        Map { founding, ..Map::default() }
+    pub fn of_history(history: u64) -> Map {
+        Map { history, ..Map::default() }
     }
 
     /// Whether the two belong to different foundings, and so know nothing of each other.
     #[doc(hidden)]
     pub fn is_foreign_to(&self, other: &Map) -> bool {
-        let is_of_a_pool = |map: &Map| map.founding != 0 || map.is_founded();
-        self.founding != other.founding && is_of_a_pool(self) && is_of_a_pool(other)
-    }
-
-    /// Wardens that come back to a pool which was founded without them take its regions over, one by one. Other
-    /// wardens may adopt it meanwhile. From the first such region on, the maps are of one pool, and the later wins.
-    pub fn shares_a_region(&self, other: &Map) -> bool {
-        let is_shared = |(server, entry): (&usize, &Entry)| {
-            entry.format.is_some() && entry.format_id() == other.latest_format_id(*server)
-        };
-        self.servers.iter().any(is_shared)
-            && (self.is_fixed() || !planted!("two-foundings-split-a-pool"))
+        let is_of_a_pool = |map: &Map| map.history != 0 || map.has_servers();
+        self.history != other.history && is_of_a_pool(self) && is_of_a_pool(other)
     }
 
     /// Takes in what another copy knows better, and says whether there was any such thing.
     #[doc(hidden)]
     pub fn advance(&mut self, other: &Map) -> bool {
-        if self.is_foreign_to(other)
-            && (other.is_fixed() || !self.shares_a_region(other))
-            && !planted!("maps-of-two-foundings-compared")
-        {
-            false
-        } else if self.is_fixed() && other.is_fixed() {
-            self.take_later_formats(other)
-        } else {
-            let is_later = other.rank() > self.rank()
-                || other.revision != self.revision && planted!("older-map-wins");
-            if is_later {
-                self.clone_from(other);
-            }
-            is_later
-        }
-    }
-
-    fn take_later_formats(&mut self, other: &Map) -> bool {
-        if !self.is_founded() {
-            let founding = self.founding.max(other.founding);
-            let before = std::mem::replace(self, Map { founding, ..other.clone() });
-            return before != *self;
-        }
-        self.pool_id = self.pool_id.max(other.pool_id);
-        let mut is_news = false;
-        for (&server, theirs) in &other.servers {
-            if self.servers.get(&server).is_none_or(|ours| ours.format < theirs.format) {
-                self.servers.insert(server, theirs.clone());
-                is_news = true;
-            }
+        let is_later = other.revision > self.revision
+            || other.revision != self.revision && planted!("older-map-wins");
+        let is_news =
+            is_later && (!self.is_foreign_to(other) || planted!("maps-of-two-histories-compared"));
+        if is_news {
+            self.clone_from(other);
         }
         is_news
     }
@@ -264,26 +236,26 @@ impl Map {
     /// of what the server holds.
     pub fn admit(&self, conn: &Connection) -> Result<(), Unusable> {
         self.admit_run(super::RegionRun::of(conn))?;
-        self.admit_format(conn.server, conn.standing.founding, &FormatRecord::of(conn))
+        self.admit_format(conn.server, conn.standing.history, &FormatRecord::of(conn))
     }
 
     /// The same, for a format whose header names this founding.
-    pub(crate) fn admit_format(
+    pub fn admit_format(
         &self,
         server: usize,
-        founding: u64,
+        history: u64,
         format: &FormatRecord,
     ) -> Result<(), Unusable> {
         match self.latest_format(server) {
             Some(latest) if latest.id == format.id => Ok(()),
-            _ if founding != self.founding && !planted!("founding-is-not-compared") => {
-                Err(Unusable::OtherFounding)
+            _ if history != self.history && !planted!("history-is-not-compared") => {
+                Err(Unusable::OtherHistory)
             }
             Some(latest) if latest > format => {
                 planted!("replaced-region-lends").then_some(()).ok_or(Unusable::Replaced)
             }
-            // The wardens have yet to record that format.
-            Some(_) if !self.is_fixed() && !planted!("unrecorded-format-admitted") => {
+            // This map is older than that format.
+            _ if self.has_servers() && !planted!("unrecorded-format-admitted") => {
                 Err(Unusable::Unfinished)
             }
             _ => Ok(()),
@@ -294,18 +266,13 @@ impl Map {
 /// What only the protocol asks.
 impl Map {
     /// Whether the map has a list of servers. Only that of a blank pool has none.
-    pub fn is_founded(&self) -> bool {
+    pub fn has_servers(&self) -> bool {
         !self.servers.is_empty()
     }
 
     /// The numbers that any server has had.
     pub fn numbers(&self) -> impl Iterator<Item = usize> {
         self.servers.keys().copied()
-    }
-
-    /// Whether a pool that was `founded` without the wardens has a server for which this map has a place.
-    pub fn could_annex(&self, founded: &Map) -> bool {
-        founded.servers.iter().any(|(&server, it)| self.expect_vacant(server, &it.address).is_ok())
     }
 
     /// Fails unless the node at this address can get this number.
@@ -389,8 +356,8 @@ impl Map {
         self.servers.get(&server)?.format.as_ref()
     }
 
-    /// A number that rises whenever the wardens adopt the pool, as they do after each cold start.
-    pub fn adoptions(&self) -> u64 {
+    /// A number that rises with each cold start of the wardens.
+    pub fn cold_starts(&self) -> u64 {
         self.revision.0 >> COMMAND_BITS
     }
 
@@ -431,37 +398,5 @@ impl Map {
             <= ROOM)
             .then_some(())
             .ok_or(why.into())
-    }
-}
-
-/// The making of a fixed map.
-impl Map {
-    /// Makes a pool file's servers the pool's first members.
-    pub(crate) fn found(&mut self, file: &[String], added: &BTreeSet<usize>) {
-        for (server, address) in file.iter().enumerate().filter(|(_, at)| !at.is_empty()) {
-            let (address, added) = (address.clone(), Revision(added.contains(&server).into()));
-            self.servers.insert(server, Entry { address, added, ..Entry::default() });
-        }
-    }
-
-    /// Gives a new pool the teams of its file.
-    #[doc(hidden)]
-    pub fn found_teams(&mut self, teams: &BTreeMap<String, u64>) -> Result<(), String> {
-        teams.iter().try_for_each(|(pattern, &pages)| self.teams.set(pattern, Some(pages)))
-    }
-
-    /// Gives a new pool the limits of its file.
-    pub fn found_limits(&mut self, limits: &BTreeMap<String, Limit>) -> Result<(), String> {
-        limits.iter().try_for_each(|(pattern, &limit)| self.limits.set(pattern, Some(limit)))?;
-        self.expect_room()
-    }
-
-    /// Notes a server's new format, if no warden has to.
-    pub(crate) fn record_fixed_format(&mut self, server: usize, format: FormatRecord) {
-        if self.is_fixed()
-            && let Some(entry) = self.servers.get_mut(&server)
-        {
-            entry.format = entry.format.take().max(Some(format));
-        }
     }
 }

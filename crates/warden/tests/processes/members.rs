@@ -78,17 +78,9 @@ fn a_wardens_processor_time() {
             let join = async |id: usize| {
                 let (client, name, stay) =
                     (1 + id as u64, format!("member-{id}"), Stay::Only(Vec::new()));
-                let (joins, homes) = (vec![(format!("job-{}", id / 10), LEASE)], Vec::new());
-                let attendance = Attendance {
-                    client,
-                    name,
-                    ticket: 1,
-                    call: 1,
-                    stay,
-                    joins,
-                    homes,
-                    renews: Vec::new(),
-                };
+                let joins = vec![(format!("job-{}", id / 10), LEASE)];
+                let attendance =
+                    Attendance { client, name, ticket: 1, call: 1, stay, joins, lease: LEASE };
                 wardens.call(&encode(&Request::Attend(attendance)), TIMEOUT).await.unwrap();
             };
             stream::iter(0..MEMBERS).for_each_concurrent(8, join).await;

@@ -50,12 +50,11 @@ type Command = Box<dyn for<'a> FnOnce(&'a Operator<'a>) -> LocalBoxFuture<'a, ()
 fn spawn(pool: &[Rc<World>], command: Command) -> Vec<Rc<Process>> {
     let facets = new_facets(pool);
     let own = facets.clone();
-    let (file, worlds, clock) = (pool_file(pool), pool.to_vec(), pool[0].now().as_micros() as u64);
+    let (file, worlds) = (pool_file(pool), pool.to_vec());
     facets[0].spawn(async move {
         let dial = |server: usize, _: &str| fabric::server(&worlds[server], &own[server]);
         let (wardens, runtime) = (&Line(worlds[0].clone()), &*own[0]);
-        command(&Operator { file: &file, added: &[].into(), dial: &dial, wardens, runtime, clock })
-            .await;
+        command(&Operator { file: &file, added: &[].into(), dial: &dial, wardens, runtime }).await;
     });
     facets
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use keelring_protocol::Runtime;
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
-use keelring_protocol::council::{Board, Reach, Request, decode, encode};
+use keelring_protocol::council::{Reach, Request, decode, encode};
 use keelring_verbs::{ConnectError, Pending};
 
 use crate::base::executor::{Signal, Time, ms};
@@ -73,10 +73,6 @@ impl Dialer {
 impl Reach for Dialer {
     fn runtime(&self) -> &dyn Runtime {
         &*self.1
-    }
-
-    fn boards(&self) -> Vec<Rc<dyn Board>> {
-        unreachable!("a poll takes the rolls from the detectors")
     }
 
     fn send<'a>(

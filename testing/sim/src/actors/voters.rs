@@ -5,8 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_protocol::council::roll::{Card, Role};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
+use keelring_protocol::council::WardenList;
 use keelring_protocol::{Survey, run_warden};
 
 use crate::actors::pleas::Dialer;
@@ -20,41 +19,29 @@ use crate::world::council::Warden;
 /// How often a warden compares the servers that it watches with the pool's.
 const REVIEW_PERIOD: Duration = ms(500);
 
-/// The card of the voter that has this place. Each has a machine of its own.
-pub(crate) fn card(place: usize) -> Card {
-    Card { address: format!("voter-{place}:1"), id: place as u64 }
+/// The address of the voter that has this place. Each has a machine of its own.
+pub(crate) fn voter_address(place: usize) -> String {
+    format!("voter-{place}:1")
 }
 
-/// Decides who votes, starts those wardens, and keeps their cards on the rolls.
-pub(crate) fn found(pool: &[Rc<World>]) {
+/// Lists the wardens that vote, and starts them.
+pub(crate) fn list_voters(pool: &[Rc<World>]) {
     let (world, voters) = (&pool[0], pool[0].scenario.voters);
     let places = 0..voters.max(1);
-    world.council.cards.replace(places.clone().map(|it| (card(it), Role::Voter)).collect());
+    world.council.list.replace(WardenList::new(places.clone().map(voter_address)));
     world.voters.0.replace(places.map(|_| Weak::new()).collect());
     match voters {
         0 => world.voters.0.borrow_mut()[0] = Rc::downgrade(&listen(world, &[], Some(0)).process),
         _ => replace_voters(world, 100),
     }
-    let pool = pool.to_vec();
-    world.spawn(async move {
-        loop {
-            pool[0].sleep(ms(100)).await;
-            if !pool[0].council.keeps_old_rolls.get() {
-                pool.iter().filter(|it| is_formatted(it)).for_each(|it| enrol(it));
-            }
-        }
-    });
 }
 
-fn is_formatted(world: &World) -> bool {
-    let word = FormatWord(world.node.word(FORMAT_WORD));
-    world.node.header().is_ok_and(|header| word.admits(header.format_id).is_ok())
-}
-
-/// Writes the wardens' cards on a server's roll, as their leader would.
-pub(crate) fn enrol(world: &World) {
-    let (roll, start) = (world.council.roll(), world.node.layout.roll() as usize);
-    world.node.memory.borrow_mut()[start..][..roll.len()].copy_from_slice(&roll);
+/// Changes the list of wardens, which takes a cold start.
+pub(crate) fn relist(world: &Rc<World>, places: std::ops::Range<usize>) {
+    let (epoch, addresses) =
+        (world.council.list.borrow().epoch + 1, places.map(voter_address).collect());
+    world.council.list.replace(WardenList { epoch, addresses });
+    wardens::restart_with(world, world.council.state.clone().into_inner(), ms(500));
 }
 
 /// Starts a warden that watches one server, and has no vote.
@@ -67,9 +54,9 @@ pub(crate) fn start_pool_warden(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
     start(pool, None).facets.clone()
 }
 
-/// Starts a warden of the whole pool at the address of a [`card`]. What is left of the last one there dies.
+/// Starts a warden of the whole pool at a [`voter_address`]. What is left of the last one there dies.
 pub(crate) fn start_voter(pool: &[Rc<World>], place: usize) -> Rc<Warden> {
-    let last = pool[0].council.listener(&card(place).address);
+    let last = pool[0].council.listener(&voter_address(place));
     last.iter().flat_map(|it| &it.facets).filter(|it| !it.life.is_dead()).for_each(Process::kill);
     let warden = start(pool, Some(place));
     if let Some(voter) = pool[0].voters.0.borrow_mut().get_mut(place) {
@@ -81,7 +68,7 @@ pub(crate) fn start_voter(pool: &[Rc<World>], place: usize) -> Rc<Warden> {
 /// Replaces each of the scenario's voters that is dead, with this chance in percent.
 pub(crate) fn replace_voters(world: &World, chance: u64) {
     for place in 0..world.pool()[0].scenario.voters {
-        let last = world.council.listener(&card(place).address);
+        let last = world.council.listener(&voter_address(place));
         let lives =
             |it: Rc<Warden>| !it.process.life.is_dead() && it.facets[world.index].is_listed();
         if !last.is_some_and(lives) && world.rng.percent(chance) {
@@ -116,7 +103,7 @@ fn start(pool: &[Rc<World>], place: Option<usize>) -> Rc<Warden> {
 /// Starts a warden's listener. The warden is to watch these servers, of which `world` is the first.
 fn listen(world: &Rc<World>, watched: &[Rc<World>], place: Option<usize>) -> Rc<Warden> {
     let process = world.new_process(WARDEN);
-    let address = place.map_or(format!("standby-{}:1", process.id().0), |it| card(it).address);
+    let address = place.map_or(format!("watcher-{}:1", process.id().0), voter_address);
     let facet = |it: &Rc<World>| match it.index == world.index {
         true => process.clone(),
         false => it.new_facet(&process),

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use keelring_control::Leader;
 use keelring_protocol::admin::Surroundings;
-use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
+use keelring_protocol::council::{
+    Deposed, Leadership, Office, Replicated, Unanswered, WardenList, Wardens,
+};
 use keelring_protocol::layout::CaughtUpWord;
-use keelring_protocol::map::{self, Map, Order, State};
+use keelring_protocol::map::{self, Batch, Era, Map, State};
 use keelring_protocol::{Runtime, Server};
 use keelring_verbs::Pending;
 
@@ -61,7 +63,7 @@ fn with_facets(pool: &[Rc<World>], first: Rc<Process>) -> Vec<Rc<Process>> {
 struct Term {
     world: Rc<World>,
     number: u64,
-    era: u32,
+    era: Era,
     state: RefCell<State>,
 }
 
@@ -79,19 +81,33 @@ impl Leadership<State> for Term {
     }
 
     fn era(&self) -> u32 {
-        self.era
+        self.era.number
+    }
+
+    fn era_id(&self) -> u64 {
+        self.era.id
+    }
+
+    fn wardens(&self) -> WardenList {
+        self.era.wardens.clone()
     }
 
     fn state(&self) -> Ref<'_, State> {
         self.state.borrow()
     }
 
-    fn commit(&self, order: Order) -> Pending<'_, Result<Result<(), String>, Deposed>> {
+    fn commit(&self, batch: Batch) -> Pending<'_, Result<bool, Deposed>> {
         Box::pin(async move {
             self.reach_majority().await?;
-            let outcome = self.state.borrow_mut().apply(order.clone());
-            trace!(self.world, "wardens", "commit {:?}: {outcome:?}", order.command);
-            assert_eq!(self.world.council.state.borrow_mut().apply(order), outcome);
+            let outcome = self.state.borrow_mut().apply(batch.clone());
+            assert_eq!(self.world.council.state.borrow_mut().apply(batch), outcome);
+            trace!(
+                self.world,
+                "wardens",
+                "commit decision {}: {:?}",
+                self.state().index(),
+                self.state().map().revision()
+            );
             self.reach_majority().await.map(|()| outcome)
         })
     }
@@ -136,7 +152,7 @@ pub(crate) fn start(world: &World) {
         on_map: Box::new(|_| {}),
         warn: Box::new(move |text| trace!(first, "leader", "{text}")),
     };
-    let (era, state) = (council.era.get(), council.state.clone());
+    let (era, state) = (council.current_era(), council.state.clone());
     let leadership = Term { world: pool[0].clone(), number: term, era, state };
     let leader = Rc::new(Leader::new(Rc::new(leadership), around));
     let office = Rc::downgrade(&leader);

@@ -45,8 +45,8 @@ impl World {
         let pool = World::create(scenarios, traced, faults::inject);
         let (world, stages) = (&pool[0], pool.clone());
         world.spawn(async move {
-            fleet::found(&stages);
-            stages.iter().for_each(format_at_once);
+            fleet::list_voters(&stages);
+            format_at_once(&stages);
             lifecycle(&stages).await;
             stages[0].is_over.set(true);
         });

@@ -222,8 +222,8 @@ fn serve(world: &World, memory: Vec<u8>, place: u64) {
 }
 
 /// The founding of all servers, which must be one.
-fn founding(pool: &[Rc<World>]) -> u64 {
-    let of = |world: &Rc<World>| world.node.header().expect("it is formatted").founding;
+fn history(pool: &[Rc<World>]) -> u64 {
+    let of = |world: &Rc<World>| world.node.header().expect("it is formatted").history;
     let foundings = BTreeSet::from_iter(pool.iter().map(of));
     if foundings.len() != 1 {
         pool[0].fail("unsound", "the pool's servers are of different foundings".into());
@@ -280,11 +280,11 @@ async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
             world.fail("guessed", "a new client uses a region of another founding".into());
         }
         expect_served(&newcomer[1..]).await;
-        if read(pool).await.copies[&0] != Err(Unusable::OtherFounding.into()) {
+        if read(pool).await.copies[&0] != Err(Unusable::OtherHistory.into()) {
             world.fail("guessed", "a command believes a region of another founding".into());
         }
         let outcome = operator::start(pool, format(world, false)).outcome().await;
-        expect_refusal(world, outcome, Unusable::OtherFounding);
+        expect_refusal(world, outcome, Unusable::OtherHistory);
         serve(world, own, 1);
     })
     .await;
@@ -447,7 +447,7 @@ async fn wipe_during_a_founding(pool: &[Rc<World>]) {
             until_done(pool, format(at, false)).await;
         }
     }
-    founding(pool);
+    history(pool);
 }
 
 /// Starts a forced format of each of these servers, and kills them all once they have their claims.
@@ -678,8 +678,7 @@ async fn format_by_a_slow_clock(pool: &[Rc<World>]) {
     power_cycle(pool);
     for world in pool {
         let format = format(world, false);
-        until_done(pool, async move |it: &Operator| format(&Operator { clock: 0, ..*it }).await)
-            .await;
+        until_done(pool, async move |it: &Operator| format(&Operator { ..*it }).await).await;
     }
     expect_served(&survivor).await;
     start_client(pool).await;
@@ -687,14 +686,14 @@ async fn format_by_a_slow_clock(pool: &[Rc<World>]) {
 
 /// Each founder may be killed, frozen or cut off between any two verbs.
 async fn found_side_by_side(pool: &[Rc<World>]) {
-    let before = founding(pool);
+    let before = history(pool);
     power_cycle(pool);
     let founders = pool.iter().map(async |world| {
         world.sleep(world.rng.up_to(60 * world.scenario.latency)).await;
         persist(pool, world.index, format(world, false)).await;
     });
     join_all(founders).await;
-    if founding(pool) == before {
+    if history(pool) == before {
         pool[0].fail("unsound", "two foundings have one id".into());
     }
 }
@@ -707,15 +706,15 @@ async fn format_beside_a_running_format(pool: &[Rc<World>]) {
         until_done(pool, format(world, false)).await;
     });
     join_all(formats).await;
-    founding(pool);
+    history(pool);
 }
 
 /// The settings are lost with the interrupted formats, although every header is still there.
 async fn found_after_an_interrupted_format(pool: &[Rc<World>]) {
-    let (before, survivor) = (founding(pool), start_client(pool).await);
+    let (before, survivor) = (history(pool), start_client(pool).await);
     interrupt_formats(pool, pool).await;
     format_all(pool, true).await;
-    if founding(pool) == before {
+    if history(pool) == before {
         pool[0].fail("unsound", "a founding goes on without its settings".into());
     }
     expect_served(&survivor).await;

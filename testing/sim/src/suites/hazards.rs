@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
-use keelring_protocol::admin::{Operator, format_alone};
+use keelring_protocol::admin::Operator;
 use keelring_protocol::layout::{Geometry, Header, SeatState};
 
 use super::recoveries::kill_holders_and_reclaimers;
@@ -21,7 +21,6 @@ use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::base::trace::trace;
 use crate::checker::Checker;
-use crate::machines::direct::{Direct, at_once};
 use crate::machines::node::Node;
 use crate::run::faults::slow_link;
 use crate::run::lifecycle;
@@ -105,16 +104,15 @@ fn serve_a_stray_region(world: &Rc<World>, span: Duration) {
     let (Ok(own), true) = (node.header(), node.misplaced.until().is_zero()) else { return };
     let stray = Node::new(world.scenario.geometry);
     node.memory.swap(&stray.memory);
-    at_once(format_alone(&Direct(world.env.clone()).server(), &lifecycle::shape(world)))
-        .expect("it is blank");
+    lifecycle::format_alone(world);
     node.memory.swap(&stray.memory);
 
     let mut header = Header { revision: own.revision + 1, ..stray.header().expect("it is new") };
-    header.founding = own.founding;
+    header.history = own.history;
     match world.rng.below(4) {
         0 => header.pool = "other".into(),
         1 => header.server += 1,
-        _ => header.founding += 1,
+        _ => header.history += 1,
     }
     trace!(world, "server", "*** serves {header:?} for {span:.3?}");
     let bytes = header.encode();

@@ -30,6 +30,7 @@ pub(super) async fn operate(pool: &[Rc<World>], length: Duration) {
     if world.rng.percent(30) {
         // The pool begins without its last server, and no pool file ever lists that one.
         world.orders.unlisted.set(Some(last.index));
+        crate::run::lifecycle::format_at_once(pool);
         last.lends_since.set(Some(Time::MAX));
         switch_off(last);
         world.sleep(world.rng.up_to(length / 2)).await;

@@ -100,7 +100,7 @@ impl Cast {
     }
 
     fn voter(&self, place: usize) -> Rc<Warden> {
-        self.world().council.listener(&fleet::card(place).address).expect("it has started")
+        self.world().council.listener(&fleet::voter_address(place)).expect("it has started")
     }
 
     /// Cuts the client off from the first servers, and from nothing else.

@@ -6,9 +6,9 @@ use std::rc::{Rc, Weak};
 
 use keelring_control::Leader;
 use keelring_protocol::Verdicts;
-use keelring_protocol::council::roll::{self, Cards, EraWord};
+use keelring_protocol::council::WardenList;
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::map::State;
+use keelring_protocol::map::{Era, State};
 
 use crate::base::executor::{Signal, Time};
 use crate::machines::process::Process;
@@ -26,10 +26,8 @@ pub(crate) struct Council {
     pub leaders: RefCell<Vec<Sitting>>,
     /// Until when each client cannot reach the leader, although most wardens hear its pleas.
     pub unled_until: RefCell<BTreeMap<ClientId, Time>>,
-    /// The cards with which a format begins a roll.
-    pub cards: RefCell<Cards>,
-    /// Whether a roll that differs from those is left as it is.
-    pub keeps_old_rolls: Cell<bool>,
+    /// The wardens that vote, which the leader publishes.
+    pub list: RefCell<WardenList>,
     /// Every warden that has listened, oldest first.
     pub wardens: RefCell<Vec<Rc<Warden>>>,
     /// Whether a script says what follows each fault of a leader.
@@ -61,8 +59,18 @@ impl Council {
         self.wardens.borrow().iter().rfind(|it| it.address == address).cloned()
     }
 
-    pub fn roll(&self) -> Vec<u8> {
-        roll::image(EraWord::default(), &self.cards.borrow())
+    /// The era that the last cold start has begun.
+    pub fn current_era(&self) -> Era {
+        let number = self.era.get();
+        Era { id: u64::from(number) + 1, number, wardens: self.list.borrow().clone() }
+    }
+
+    /// Commits a decision behind the leader's back.
+    pub fn decide<T>(&self, decide: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.borrow_mut();
+        let outcome = decide(&mut state);
+        state.take_changes();
+        outcome
     }
 
     pub async fn pass_a_point(&self) {

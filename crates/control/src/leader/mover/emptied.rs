@@ -29,7 +29,7 @@ impl Mover<'_> {
     async fn note_if_empty(&self, conn: &Connection) -> Result<(), Fault> {
         let (leader, server) = (self.leader, conn.server);
         self.sight.map.admit_run(map::RegionRun::of(conn))?;
-        let seen = leader.read_groups(|it| it.uncoverings);
+        let seen = leader.read_groups(|it| it.uncoverings());
         let Stored { word, map, .. } = map::publish(conn, &self.sight.map).await?;
         // An earlier leader's porter would tell nobody.
         if word.state() == ServerState::Draining

@@ -103,7 +103,10 @@ impl Mover<'_> {
         for (spot, part) in spots.into_iter().zip(conn.read_parts(steps::ORPHANS, &slots).await?) {
             let Some(part) = part else {
                 if is_wreck(conn, spot).await? {
-                    let place = slot_of(spot).word.stamp.group();
+                    let place = conn.reread_slots(steps::ORPHANS, &[slot_of(spot)]).await?[0]
+                        .word
+                        .stamp
+                        .group();
                     let group = self.leader.read_groups(|it| it.holder(conn.server, place));
                     self.indexes.wrecks.insert(spot);
                     self.pass.suspects.extend(group);

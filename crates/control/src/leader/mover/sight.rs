@@ -59,7 +59,7 @@ impl Sight {
         let conns =
             BTreeMap::from_iter(known.filter_map(|at| Some((at, leader.post(at)?.conn.clone()))));
         let due = now
-            + if self.map.is_founded() || planted!("each-leader-counts-silence-anew") {
+            + if self.map.has_servers() || planted!("each-leader-counts-silence-anew") {
                 SILENCE
             } else {
                 SILENCE / 4

@@ -193,7 +193,7 @@ fn is_of(map: &Map, posting: &Posting) -> bool {
     let is_empty = |(_, byte): &(usize, &u8)| matches!(Hint::decode(**byte), Hint::Empty { .. });
     let mut empty = posting.hints.iter().enumerate().filter(is_empty);
     let sum = empty.try_fold(0, |sum, (at, _)| Some(map.latest_format_id(at)?.wrapping_add(sum)));
-    sum == Some(posting.formats) || !map.is_founded()
+    sum == Some(posting.formats) || !map.has_servers()
 }
 
 #[cfg(test)]

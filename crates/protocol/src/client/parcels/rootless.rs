@@ -136,10 +136,6 @@ async fn ask_all(visits: &Visits<'_>, all: Vec<(Spot, Suspect)>) -> Vec<(Suspect
 
 /// What has become of the roots that some parts were to have under one format.
 async fn ask(visits: &Visits<'_>, root: Spot, suspects: &[Suspect]) -> Result<Vec<Fate>, Failure> {
-    // A silent server may know that the roots have moved.
-    if visits.map.is_provisional() && !planted!("provisional-map-makes-orphans") {
-        return Ok(Vec::new());
-    }
     let is_known_lost = |it: &Suspect| it.first_root() == root && it.has_lost_root(visits.map);
     let is_lost = is_removed(visits.map, root) || suspects.iter().all(is_known_lost);
     let (server, mut fates) = (root.server(), vec![Fate::Lost; suspects.len()]);

@@ -20,7 +20,7 @@ use crate::client::transfer::Delay;
 use crate::connection::steps;
 use crate::layout::{Layout, ServerState, Shelves, short_format};
 use crate::map::{self, Map};
-use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
+use crate::{Connection, Fault, Instant, Runtime};
 
 /// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
 pub(super) const SILENCE_MAX: Duration = PAUSE;
@@ -52,32 +52,6 @@ impl Sessions {
     pub fn pool(&self) -> impl Iterator<Item = usize> {
         let len = self.known.addresses.borrow().len();
         (0..len).filter(|&server| self.known.has(server))
-    }
-
-    /// Fails if the pool file's machine of this number may have parcels of which our founding knows nothing.
-    pub fn expect_undisputed(&self, server: usize) -> Result<(), Failure> {
-        match self.known.servers.get(server).is_some_and(|member| member.is_disputed.get()) {
-            true => Err(self.refusal(server)),
-            false => Ok(()),
-        }
-    }
-
-    /// The same for all numbers. It also fails for a server of the pool file that our founding has never heard
-    /// of, unless that shows that it has no parcels.
-    pub async fn expect_no_dispute(&self) -> Result<(), Failure> {
-        let is_stranger = |server: usize| {
-            self.known.has(server)
-                && self.settings().is_founded()
-                && !self.settings().has_heard_of(server)
-        };
-        let strangers = Vec::from_iter(self.pool().filter(|&server| is_stranger(server)));
-        let _sessions =
-            Vec::from_iter(strangers.iter().map(|&at| self.known.want(at, Need::Session)));
-        let mut waited = self.silence();
-        while let Some(&server) = strangers.iter().find(|&&server| is_stranger(server)) {
-            self.pause(server, &mut waited, SILENCE_MAX).await?;
-        }
-        (0..SERVERS_MAX).try_for_each(|server| self.expect_undisputed(server))
     }
 
     /// Runs round trips that are harmless to repeat, in as many sessions as that takes. It waits for
@@ -161,7 +135,7 @@ impl Sessions {
             let stored = map::load_news(conn, &self.known.map).await?;
             if stored.map.revision() > self.settings().revision() {
                 return Ok(Some(stored.map));
-            } else if stored.is_corrupt && !self.settings().is_fixed() {
+            } else if stored.is_corrupt {
                 return Err(Fault::Unreachable("its copy of the map is damaged".into()));
             }
             known_copy.set(Some((conn.layout.format_id, stored.word.current)));
@@ -244,8 +218,7 @@ impl Remote for Sessions {
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Removed;
             return match self.conn(server).is_some_and(is_removed) {
                 true => Err(Failure::unreachable(server)),
-                false if is_drained => self.expect_undisputed(server).map(|()| true),
-                false => Ok(false),
+                false => Ok(is_drained),
             };
         }
         let copies = self.pool().map(|other| {
@@ -259,12 +232,11 @@ impl Remote for Sessions {
         for copy in copies {
             known.advance(&copy?.map);
         }
-        // The pool may have been founded from a file that lacks a healthy server.
-        self.expect_undisputed(server)?;
+
         // They may all have missed the end of an addition.
         let is_reserved =
             known.reserved_for(server).is_some() && !crate::planted!("reserved-server-is-absent");
-        if known.is_founded() && !known.has_heard_of(server) || is_reserved {
+        if known.has_servers() && !known.has_heard_of(server) || is_reserved {
             return Err(Failure::unreachable(server));
         }
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))
@@ -274,10 +246,7 @@ impl Remote for Sessions {
     /// another server hinders nothing there.
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
         let &Denial { server, format_id, ref sources, ref premise } = denial;
-        if self.settings().is_provisional() && !crate::planted!("provisional-map-denies") {
-            // A silent server may know that the parcel has moved.
-            return Err(self.refusal(server));
-        } else if format_id.is_none() && !self.known.has(server) {
+        if format_id.is_none() && !self.known.has(server) {
             // Every server was asked.
             return premise.expect_in(&self.shelves());
         }
@@ -302,8 +271,7 @@ impl Remote for Sessions {
                 _ => {}
             }
         }
-        self.expect_unmoved(server, premise).await?;
-        self.expect_undisputed(server)
+        self.expect_unmoved(server, premise).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

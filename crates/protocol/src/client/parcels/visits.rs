@@ -77,7 +77,7 @@ impl Freer for Visits<'_> {
             return work(self.own).await.map_err(|_| silence());
         }
         if !self.others.borrow().contains_key(&server) {
-            let is_ours = |it: &Visit| self.map.admit(&it.conn) != Err(Unusable::OtherFounding);
+            let is_ours = |it: &Visit| self.map.admit(&it.conn) != Err(Unusable::OtherHistory);
             let opening = async { Some(Visit { conn: (self.dial)(server)?.open().await.ok()? }) };
             let visit = opening.await.filter(is_ours).map(Rc::new);
             self.others.borrow_mut().insert(server, visit);

@@ -107,11 +107,11 @@ impl Runtime for Distant {
 
 /// A session whose client has seat 0.
 fn connect(round_trip: Duration) -> (Rc<Distant>, Connection) {
-    let (pool, pool_id, founding, server, revision, earlier_formats) = Default::default();
+    let (pool, pool_id, history, server, revision, earlier_formats) = Default::default();
     let header = Header {
         pool,
         pool_id,
-        founding,
+        history,
         server,
         revision,
         earlier_formats,

@@ -13,7 +13,7 @@ use crate::map::servers::Revision;
 use crate::map::view::Map;
 use crate::planted;
 
-/// A change to the groups. These lie on disks, so variants are only appended.
+/// A change to the groups. These are sent between releases, so variants are only appended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are explained with their changes")]
 pub enum Change {
@@ -44,10 +44,8 @@ pub enum Change {
     AcceptLoss,
     /// Notes that a group has a new pair with both copies in one rack.
     SharesRack(GroupId),
-    /// Notes that a server has no part, and can get none in the drain that began at `drained`. Only older logs have this.
-    Emptied { server: usize, format_id: u64, drained: Revision },
-    /// The same for a server that can get a part only if its sealer says so, unless the count of uncoverings has
-    /// changed since it was `seen`.
+    /// Notes that a server has no part, and can get one in the drain that began at `drained` only if its sealer says so,
+    /// unless the count of uncoverings has changed since it was `seen`.
     EmptiedSince { server: usize, format_id: u64, drained: Revision, seen: u64 },
     /// Notes that a draining server may have got a part.
     Refilled { server: usize },
@@ -56,10 +54,10 @@ pub enum Change {
 impl Groups {
     /// No keep time is shorter than `lease`.
     pub(in crate::map) fn apply(&mut self, change: Change, map: &Map, lease: Duration) {
-        self.serial += 1;
+        self.now.serial += 1;
         // After a cold start, members say who they are, and keep times begin anew.
         let is_passing = matches!(change, Change::Tick(_) | Change::Attend { .. });
-        let before = (self.living.len(), self.relabelled);
+        let before = (self.living.len(), self.now.relabelled);
         let has_format = |server, id| map.lists(server) && map.latest_format_id(server) == Some(id);
         match change {
             Change::Attend { attendance, random } => self.attend(attendance, random, lease),
@@ -74,77 +72,75 @@ impl Groups {
             Change::End(group) => self.end(group),
             Change::Close(closing) => self.close(&closing),
             Change::Damaged { group, server } => {
-                self.living.entry(group).and_modify(|it| it.lost_on = Some(server));
+                self.living.update(group, |it| it.lost_on = Some(server));
             }
             Change::Collected { server, groups } => {
-                let Some(places) = self.servers.get_mut(&server) else { return };
-                for place in groups.iter().filter_map(|group| places.ended.remove(group)) {
-                    places.taken.remove(&place);
+                for place in groups.iter().filter_map(|&group| self.ended.remove(&(server, group)))
+                {
+                    self.taken.remove(&(server, place));
                 }
                 self.forget(groups);
             }
             Change::Survey(it) if has_format(it.server, it.format_id) => self.survey(it),
-            Change::Tick(tick) => self.tick(&tick, lease),
+            Change::Tick(tick) => self.tick(&tick),
             Change::MakeIndexes { random } => {
                 let (name, owner) = (INDEXES.into(), String::new());
-                self.find_or_make(Label { name, owner, keep: KEEP_MAX, born: self.serial }, random);
+                self.find_or_make(
+                    Label { name, owner, keep: KEEP_MAX, born: self.now.serial },
+                    random,
+                );
             }
             Change::Mended { groups, silent, seen }
-                if seen == (map.revision(), self.uncoverings) =>
+                if seen == (map.revision(), self.now.uncoverings) =>
             {
                 for group in groups {
-                    self.living
-                        .entry(group)
-                        .and_modify(|it| it.exposure.mend(&(&silent & &map.silent)));
+                    self.living.update(group, |it| it.exposure.mend(&(&silent & &map.silent)));
                 }
             }
-            Change::AcceptLoss => self.forgotten_loss = None,
+            Change::AcceptLoss => *self.forgotten_loss = None,
             Change::Uncover { server } => self.uncover(server),
             Change::SharesRack(group) => {
-                self.uncoverings += 1;
-                self.living.entry(group).and_modify(|it| it.exposure.may_share_racks = true);
-            }
-            Change::Emptied { server, format_id, drained } if has_format(server, format_id) => {
-                let latest = self.emptied.entry(server).or_default();
-                *latest = drained.max(*latest);
+                self.now.uncoverings += 1;
+                self.living.update(group, |it| it.exposure.may_share_racks = true);
             }
             Change::EmptiedSince { server, format_id, drained, seen }
                 if has_format(server, format_id)
-                    && (seen == self.uncoverings || planted!("old-look-empties-a-server")) =>
+                    && (seen == self.now.uncoverings || planted!("old-look-empties-a-server")) =>
             {
-                let latest = self.emptied.entry(server).or_default();
-                *latest = drained.max(*latest);
+                let latest =
+                    self.emptied.get(&server).map_or(drained, |&earlier| drained.max(earlier));
+                self.emptied.insert(server, latest);
             }
             Change::Refilled { server } => {
-                self.uncoverings += 1;
+                self.now.uncoverings += 1;
                 self.emptied.remove(&server);
             }
-            Change::Emptied { .. }
-            | Change::EmptiedSince { .. }
+            Change::EmptiedSince { .. }
             | Change::Enter { .. }
             | Change::Survey(_)
             | Change::Mended { .. } => {}
         }
-        if !is_passing || before != (self.living.len(), self.relabelled) {
-            self.decided = self.serial;
+        if !is_passing || before != (self.living.len(), self.now.relabelled) {
+            self.now.decided = self.now.serial;
         }
     }
 
     pub(super) fn uncover(&mut self, server: usize) {
-        self.uncoverings += 1;
-        self.living.values_mut().for_each(|it| _ = it.exposure.covered.remove(&server));
+        self.now.uncoverings += 1;
+        let covering = self.living.select(|it| it.exposure.covered.contains(&server));
+        covering.for_each(|(_, it)| _ = it.exposure.covered.remove(&server));
     }
 
     fn attend(
         &mut self,
-        Attendance { client: id, name, ticket, stay, joins, .. }: Attendance,
+        Attendance { client: id, name, ticket, stay, joins, lease: chosen, .. }: Attendance,
         random: u64,
         lease: Duration,
     ) {
         let mut client = self.clients.remove(&id).unwrap_or_default();
         if ticket > client.ticket || planted!("late-attendance-counts") {
-            (client.ticket, client.heard_at, client.absent_since) = (ticket, self.serial, None);
-            client.absent_for = None;
+            (client.ticket, client.heard_at, client.absent_since) = (ticket, self.now.serial, None);
+            (client.absent_for, client.lease) = (None, chosen);
             let (leaves, stays) = match stay {
                 Stay::Except(leaves) => (leaves, BTreeSet::new()),
                 Stay::Only(stays) => {
@@ -155,13 +151,13 @@ impl Groups {
             for left in leaves.iter().filter(|group| client.groups.remove(group)) {
                 let group = self.living.get_mut(left).expect("a client is in living groups only");
                 group.members.remove(&id);
-                group.left = Left::Lately(self.serial);
+                group.left = Left::Lately(self.now.serial);
             }
             let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
             let joins = joins.into_iter().filter(|(name, _)| name != INDEXES);
             let joins = (0..).zip(joins).filter_map(|(count, (name, keep))| {
                 let keep = keep.max(lease).min(KEEP_MAX);
-                let label = Label { name, owner: owner.into(), keep, born: self.serial };
+                let label = Label { name, owner: owner.into(), keep, born: self.now.serial };
                 self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
             });
             for joined in Vec::from_iter(joins).into_iter().chain(stays) {
@@ -179,7 +175,7 @@ impl Groups {
             let group = self.living.get_mut(&id)?;
             if label.keep > group.label.keep && !planted!("longer-keep-time-ignored") {
                 group.label.keep = label.keep;
-                self.relabelled += 1;
+                self.now.relabelled += 1;
             }
             return Some(id);
         } else if self.living.len() >= GROUPS_MAX || !(1..=NAME_LEN_MAX).contains(&label.name.len())
@@ -202,7 +198,7 @@ impl Groups {
         let bygone = self.shadowed_as(&label.name).filter(|_| !planted!("bygone-group-is-no-loss"));
         let lost_on =
             lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
-        let forgotten = self.forgotten_loss.as_ref().filter(|it| !it.1.contains(&label.name));
+        let forgotten = (*self.forgotten_loss).as_ref().filter(|it| !it.1.contains(&label.name));
         let lost_on = lost_on.or(forgotten.map(|it| it.0));
         let (members, shares, exposure) = Default::default();
         let group = Group { label, members, shares, lost_on, exposure, left };
@@ -215,12 +211,12 @@ impl Groups {
         if group.shares.contains_key(&server) || self.unsurveyed.contains(&server) {
             return;
         }
-        let taken = &mut self.servers.entry(server).or_default().taken;
-        let mut used = taken.keys().copied().peekable();
+        let mut used =
+            self.taken.range((server, 0)..(server + 1, 0)).map(|(key, _)| key.1).peekable();
         let mut free =
             (0..=u16::MAX).take(places as usize).filter(|at| used.next_if_eq(at).is_none());
         if let Some(place) = free.next() {
-            taken.insert(place, id);
+            self.taken.insert((server, place), id);
             group.shares.insert(server, place);
         }
     }
@@ -229,13 +225,17 @@ impl Groups {
         let Some(group) = self.living.remove(&id) else { return };
         self.unname(id, &group.label.name);
         for member in &group.members {
-            self.clients.entry(*member).and_modify(|client| _ = client.groups.remove(&id));
+            self.clients.update(*member, |client| _ = client.groups.remove(&id));
         }
         for (server, place) in group.shares {
-            self.servers.entry(server).or_default().ended.insert(id, place);
+            self.ended.insert((server, id), place);
         }
-        self.bygones.entry(id).and_modify(|has_ended| *has_ended = true);
-        self.remnants.entry(id).or_insert(group.label);
+        if self.bygones.contains_key(&id) {
+            self.bygones.insert(id, true);
+        }
+        if !self.remnants.contains_key(&id) {
+            self.remnants.insert(id, group.label);
+        }
         self.forget([id]);
     }
 }

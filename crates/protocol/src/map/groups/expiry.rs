@@ -48,29 +48,19 @@ impl Tick {
 }
 
 impl Groups {
-    /// A group may be older than the wardens' record of a server with this lease.
-    fn lengthen_keep_times(&mut self, lease: Duration) {
-        for Group { label, .. } in self.living.values_mut() {
-            if label.keep < lease && !planted!("older-group-keeps-a-shorter-time") {
-                label.keep = lease;
-                self.relabelled += 1;
-            }
-        }
-    }
-
-    pub(super) fn tick(&mut self, tick: &Tick, lease: Duration) {
+    pub(super) fn tick(&mut self, tick: &Tick) {
         let &Tick { seen, elapsed, ref absent, ref back, ref hidden, ref comebacks } = tick;
         for &(server, count) in comebacks {
             self.comebacks.remove(&server);
-            self.comebacks.extend(count.map(|it| (server, it)));
+            count.into_iter().for_each(|it| _ = self.comebacks.insert(server, it));
         }
-        self.lengthen_keep_times(lease);
-        let stands_still = self.inherited.is_some() || self.is_rebuilding();
-        let elapsed = if stands_still { Duration::ZERO } else { elapsed };
-        let spared = self.grace.min(millis(elapsed));
-        self.grace -= spared;
-        self.clock += millis(elapsed) - spared;
-        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span)), None));
+
+        let elapsed = if self.is_rebuilding() { Duration::ZERO } else { elapsed };
+        let spared = self.now.grace.min(millis(elapsed));
+        self.now.grace -= spared;
+        self.now.clock += millis(elapsed) - spared;
+        let clock = self.now.clock;
+        let absent = absent.iter().map(|&(id, span)| (id, Some(clock - millis(span)), None));
         let hidden = Vec::from_iter(hidden.iter().map(|&id| (id, None, self.absence_of(id))));
         for (id, since, lasted) in
             absent.chain(hidden).chain(back.iter().map(|&id| (id, None, None)))
@@ -82,11 +72,8 @@ impl Groups {
                 (client.absent_since, client.absent_for) = (since, lasted);
             }
         }
-        for group in self.living.values_mut() {
-            if matches!(group.left, Left::Lately(serial) if serial <= seen) {
-                group.left = Left::At(self.clock);
-            }
-        }
+        let was_left = |it: &Group| matches!(it.left, Left::Lately(serial) if serial <= seen);
+        self.living.select(was_left).for_each(|(_, group)| group.left = Left::At(self.now.clock));
         let is_over = |group: &Group| self.time_left(group) == Some(Duration::ZERO);
         for id in Vec::from_iter(self.living().filter(|it| is_over(it.1)).map(|it| it.0)) {
             self.end(id);
@@ -97,17 +84,18 @@ impl Groups {
     /// The time that has counted against a client.
     fn absence_of(&self, client: u64) -> Option<Duration> {
         let client = self.clients.get(&client)?;
-        let millis = client.absent_since.map(|at| (self.clock - at).try_into().unwrap_or_default());
+        let millis =
+            client.absent_since.map(|at| (self.now.clock - at).try_into().unwrap_or_default());
         millis.map(Duration::from_millis).or(client.absent_for)
     }
 
-    /// For how long keep times still stand after a cold start or an upgrade.
+    /// For how long keep times still stand after a cold start.
     pub fn grace(&self) -> Duration {
-        Duration::from_millis(self.grace.max(0) as u64)
+        Duration::from_millis(self.now.grace.max(0) as u64)
     }
 
     fn is_long_absent(&self, client: &Client) -> bool {
-        client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
+        client.absent_since.is_some_and(|at| at < self.now.clock - millis(FORGET_AFTER))
     }
 
     fn forget_clients(&mut self) {
@@ -121,7 +109,7 @@ impl Groups {
             for group in client.groups {
                 let group = self.living.get_mut(&group).expect("a client is in living groups only");
                 group.members.remove(&id);
-                group.left = match (group.left, client.absent_since.unwrap_or(self.clock)) {
+                group.left = match (group.left, client.absent_since.unwrap_or(self.now.clock)) {
                     (Left::Never, since) => Left::At(since),
                     (Left::At(left), since) => Left::At(left.max(since)),
                     (lately, _) => lately,

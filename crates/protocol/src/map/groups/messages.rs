@@ -22,10 +22,8 @@ pub struct Attendance {
     pub stay: Stay,
     /// The name and the keep time of each group that it joins, or makes.
     pub joins: Vec<(String, Duration)>,
-    /// The servers on which it has seats. Only version 2 of the log read this, so it is empty.
-    pub homes: Vec<usize>,
-    /// Those of them on which it has just renewed. That is empty too.
-    pub renews: Vec<usize>,
+    /// The lease that it has chosen, or zero.
+    pub lease: Duration,
 }
 
 /// In which groups a client stays.
@@ -42,8 +40,8 @@ pub enum Stay {
 pub struct Attended {
     /// The group for each join, and its [`Label::born`]. It is `None` if that has ended already, or if the wardens are full.
     pub joined: Vec<Option<(GroupId, u64)>>,
-    /// The pool's founding, within which those births count.
-    pub founding: u64,
+    /// The id of the pool's history, within which those births count.
+    pub history: u64,
     #[doc(hidden)]
     pub is_full: bool,
     /// Those of [`Stay::Only`] that have ended.

@@ -7,7 +7,7 @@
 mod change;
 mod expiry;
 mod exposure;
-mod inheritance;
+
 mod messages;
 mod names;
 mod recovery;
@@ -28,6 +28,8 @@ pub use names::Closing;
 pub(super) use recovery::Trust;
 pub use recovery::{Found, Survey};
 
+use super::rows::{Row, RowChange, Rows, Table};
+use crate::council::decode;
 use crate::layout::{Bygones, GroupId, Label};
 
 /// The longest time for which a group can be kept after its last member has stopped.
@@ -50,42 +52,50 @@ fn millis(span: Duration) -> Time {
 }
 
 /// All groups, their members, and the places that they have on the servers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Groups {
-    living: BTreeMap<GroupId, Group>,
-    names: BTreeMap<String, GroupId>,
+    living: Table<GroupId, Group>,
+    clients: Table<u64, Client>,
+    names: Table<String, GroupId>,
     /// The living groups to which their names do not lead.
-    shadowed: BTreeSet<GroupId>,
+    shadowed: Row<BTreeSet<GroupId>>,
     /// The groups that have ended, and still have a share.
-    remnants: BTreeMap<GroupId, Label>,
-    bygones: Bygones,
-    clients: BTreeMap<u64, Client>,
-    servers: BTreeMap<usize, Places>,
-    /// The servers whose shares nobody has read since the last cold start, and the serial of that.
-    unsurveyed: BTreeSet<usize>,
-    started_at: u64,
-    /// The serial of the last change that must outlast the disks, and what the servers have shown of those.
-    decided: u64,
-    trust: Trust,
-    /// The groups on those disks of which no live share has been found yet, and whether a loss could explain that.
-    unproven: BTreeMap<GroupId, bool>,
-    /// Until an upgraded pool has been surveyed, the groups that were found so far.
-    inherited: Option<BTreeSet<GroupId>>,
+    remnants: Table<GroupId, Label>,
+    bygones: Row<Bygones>,
+    /// The group that has each place of each server, under the format that the map has for that server.
+    taken: Table<(usize, u16), GroupId>,
+    /// Those places whose groups have ended.
+    ended: Table<(usize, GroupId), u16>,
+    /// The servers whose shares nobody has read since the last cold start.
+    unsurveyed: Row<BTreeSet<usize>>,
+    /// The groups on the wardens' disks of which a rebuild has found no live share yet, and whether a loss could explain that.
+    unproven: Table<GroupId, bool>,
     /// What the leaders have last seen on each server.
-    comebacks: BTreeMap<usize, Comebacks>,
+    comebacks: Table<usize, Comebacks>,
+    /// A lost server that may have had all of a forgotten group, and the names that have been closed since.
+    forgotten_loss: Row<Option<(usize, BTreeSet<String>)>>,
+    /// The servers that a drain has emptied, each with the revision at which that began.
+    emptied: Table<usize, super::Revision>,
+    now: Row<Progress>,
+}
+
+/// The numbers that most changes touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Progress {
+    /// Counts the changes. A cold start takes it past all that the wardens may have forgotten.
+    serial: u64,
+    /// The serial of the last cold start, and what the servers have shown of the log since.
+    started_at: u64,
+    trust: Trust,
+    /// The serial of the last change that must outlast the disks.
+    decided: u64,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
-    /// Counts the changes. A cold start takes it past all that the wardens may have forgotten.
-    serial: u64,
     /// Counts the times that a group has got a longer keep time.
     relabelled: u64,
     /// Counts the times that a server may have got copies which an earlier survey has missed.
-    pub uncoverings: u64,
-    /// A lost server that may have had all of a forgotten group, and the names that have been closed since.
-    forgotten_loss: Option<(usize, BTreeSet<String>)>,
-    /// The servers that a drain has emptied, each with the revision at which that began.
-    emptied: BTreeMap<usize, super::Revision>,
+    uncoverings: u64,
 }
 
 /// A group that lives.
@@ -93,7 +103,8 @@ pub struct Groups {
 pub struct Group {
     /// Its name, its owner and its keep time.
     pub label: Label,
-    /// The clients that have joined and not left, whether or not they are present.
+    /// The clients that have joined and not left, whether or not they are present. This follows from the clients' rows.
+    #[serde(skip)]
     pub members: BTreeSet<u64>,
     /// The place of its share on each server that it has entered.
     pub shares: BTreeMap<usize, u16>,
@@ -123,6 +134,8 @@ pub struct Client {
     absent_since: Option<Time>,
     /// For how long it had been absent when a silent server began to hide it. It counts as present meanwhile.
     pub absent_for: Option<Duration>,
+    /// The lease that it has chosen, which counts even if it has no seat.
+    pub lease: Duration,
     /// The serial of its last change.
     heard_at: u64,
 }
@@ -134,12 +147,62 @@ impl Client {
     }
 }
 
-/// The places of one server, under the format that the map has for it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Places {
-    taken: BTreeMap<u16, GroupId>,
-    /// Those of them whose groups have ended.
-    ended: BTreeMap<GroupId, u16>,
+/// The rows.
+impl Groups {
+    /// A table's place here gives its number in the log, so tables are only appended.
+    pub(super) fn tables(&mut self) -> [&mut dyn Rows; 14] {
+        [
+            &mut self.living,
+            &mut self.clients,
+            &mut self.names,
+            &mut self.shadowed,
+            &mut self.remnants,
+            &mut self.bygones,
+            &mut self.taken,
+            &mut self.ended,
+            &mut self.unsurveyed,
+            &mut self.unproven,
+            &mut self.comebacks,
+            &mut self.forgotten_loss,
+            &mut self.emptied,
+            &mut self.now,
+        ]
+    }
+
+    /// Puts or deletes a row, and keeps each group's members true to the clients' rows. Those follow the groups'.
+    pub(super) fn put(&mut self, table: usize, row: &RowChange) -> Option<()> {
+        match table {
+            0 => {
+                let id = decode(&row.key)?;
+                let members = self.living.derived(&id).map(|it| std::mem::take(&mut it.members));
+                self.living.apply(row)?;
+                self.living
+                    .derived(&id)
+                    .zip(members)
+                    .into_iter()
+                    .for_each(|(it, all)| it.members = all);
+            }
+            1 => {
+                let id = decode(&row.key)?;
+                self.note_member(id, false);
+                self.clients.apply(row)?;
+                self.note_member(id, true);
+            }
+            _ => self.tables().get_mut(table)?.apply(row)?,
+        }
+        Some(())
+    }
+
+    fn note_member(&mut self, client: u64, is_member: bool) {
+        for group in self.clients.get(&client).into_iter().flat_map(|it| &it.groups) {
+            let Some(Group { members, .. }) = self.living.derived(group) else { continue };
+            if is_member {
+                members.insert(client)
+            } else {
+                members.remove(&client)
+            };
+        }
+    }
 }
 
 impl Groups {
@@ -160,27 +223,31 @@ impl Groups {
 
     /// The shares on a server whose parts are yet to be freed.
     pub fn ended_on(&self, server: usize) -> impl Iterator<Item = (GroupId, u16)> {
-        self.servers.get(&server).into_iter().flat_map(|it| &it.ended).map(|(id, at)| (*id, *at))
+        self.ended
+            .range((server, GroupId(0))..(server + 1, GroupId(0)))
+            .map(|(key, at)| (key.1, *at))
     }
 
     /// The servers on which a group that has ended still has a share.
     pub fn remains_of(&self, id: GroupId) -> impl Iterator<Item = usize> {
-        self.servers.iter().filter(move |(_, it)| it.ended.contains_key(&id)).map(|(at, _)| *at)
+        let from = |first| Some(self.ended.range((first, GroupId(0))..).next()?.0.0);
+        let servers = std::iter::successors(from(0), move |last| from(last + 1));
+        servers.filter(move |&at| self.ended.contains_key(&(at, id)))
     }
 
     /// The group that has a place, living or ended.
     pub fn holder(&self, server: usize, place: u16) -> Option<GroupId> {
-        self.servers.get(&server)?.taken.get(&place).copied()
+        self.taken.get(&(server, place)).copied()
     }
 
     #[doc(hidden)]
     pub fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
-        self.servers.get(&server).into_iter().flat_map(|it| it.taken.values().copied())
+        self.taken.range((server, 0)..(server + 1, 0)).map(|(_, id)| *id)
     }
 
     #[doc(hidden)]
     pub fn has_shares_on(&self, server: usize) -> bool {
-        self.servers.get(&server).is_some_and(|it| !it.taken.is_empty())
+        self.holders(server).next().is_some()
     }
 
     #[doc(hidden)]
@@ -195,17 +262,17 @@ impl Groups {
 
     /// Whether a client may have joined this group before the last cold start.
     pub fn may_have_forgotten_members(&self, group: &Group) -> bool {
-        group.label.born <= self.started_at && group.label.name != INDEXES
+        group.label.born <= self.now.started_at && group.label.name != INDEXES
     }
 
     #[doc(hidden)]
     pub fn serial(&self) -> u64 {
-        self.serial
+        self.now.serial
     }
 
     #[doc(hidden)]
     pub fn decided(&self) -> u64 {
-        self.decided
+        self.now.decided
     }
 
     #[doc(hidden)]
@@ -215,7 +282,12 @@ impl Groups {
 
     #[doc(hidden)]
     pub fn relabelled(&self) -> u64 {
-        self.relabelled
+        self.now.relabelled
+    }
+
+    /// Counts the times that a server may have got copies which an earlier survey has missed.
+    pub fn uncoverings(&self) -> u64 {
+        self.now.uncoverings
     }
 
     /// How many of a group's members are present.
@@ -226,7 +298,7 @@ impl Groups {
     /// For how much longer a group lasts, if no member is present and its keep time has begun.
     pub fn time_left(&self, group: &Group) -> Option<Duration> {
         let end = self.unattended_since(group)?.saturating_add(millis(group.label.keep));
-        Some(Duration::from_millis(end.saturating_sub(self.clock).max(0) as u64))
+        Some(Duration::from_millis(end.saturating_sub(self.now.clock).max(0) as u64))
     }
 
     fn unattended_since(&self, group: &Group) -> Option<Time> {

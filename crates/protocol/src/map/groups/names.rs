@@ -19,8 +19,8 @@ pub struct Closing {
     pub name: String,
     /// Its [`Label::born`].
     pub born: u64,
-    /// The pool's founding at that time. Births begin again in a pool that is founded anew.
-    pub founding: u64,
+    /// The id of the pool's history. Births begin again in a pool that is made anew.
+    pub history: u64,
 }
 
 impl Groups {
@@ -36,8 +36,11 @@ impl Groups {
             self.living[&rival].label.born < *born && !planted!("first-found-has-the-name")
         });
         if is_latest && !self.bygones.contains_key(&id) {
-            self.shadowed.remove(&id);
-            self.shadowed.extend(self.names.insert(name.clone(), id));
+            let rival = self.names.insert(name.clone(), id);
+            if rival.is_some() || self.shadowed.contains(&id) {
+                self.shadowed.remove(&id);
+                self.shadowed.extend(rival);
+            }
         } else {
             self.shadowed.insert(id);
         }
@@ -45,8 +48,10 @@ impl Groups {
 
     /// Takes its name from a group, and gives that to a namesake, if there is one.
     pub(super) fn unname(&mut self, id: GroupId, name: &str) {
-        if !self.shadowed.remove(&id) {
-            self.names.remove(name);
+        if self.shadowed.contains(&id) {
+            self.shadowed.remove(&id);
+        } else {
+            self.names.remove(&name.to_owned());
             Vec::from_iter(self.shadowed_as(name)).into_iter().for_each(|heir| self.name(heir));
         }
     }
@@ -121,7 +126,7 @@ impl Groups {
         for id in ids {
             if self.get(id).is_none() && self.remains_of(id).next().is_none() {
                 self.remnants.remove(&id);
-                if self.unsurveyed.is_empty() {
+                if self.unsurveyed.is_empty() && self.bygones.contains_key(&id) {
                     self.bygones.remove(&id);
                 }
             }

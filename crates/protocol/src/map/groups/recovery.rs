@@ -2,7 +2,7 @@
 //!
 //! After a cold start, the wardens' disks may be old or empty. Each server is then *unsurveyed* until the
 //! leader has read its shares, and no list is given meanwhile. The wardens take in any share that they do not know, and
-//! then flag every group as partly lost. So they do if a server has a later map or mark. Any group may then have been
+//! then flag every group as partly lost. So they do when an operator has their log rebuilt. Any group may then have been
 //! made or closed, so they *rebuild*: nobody joins, enters or closes a group until every server is surveyed or lost.
 //! A group of theirs that has no live share may have been closed, so it ends. If it may have lost its shares
 //! instead, an empty group that is partly lost takes its name. If a server was lost too, a group of any name may
@@ -23,8 +23,8 @@ use crate::planted;
 /// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
 const GRACE: Duration = Duration::from_secs(3);
 
-/// The same once the wardens know that they have forgotten something, and after an upgrade.
-pub(in crate::map) const LONG_GRACE: Duration = Duration::from_secs(30);
+/// The same once the wardens know that they have forgotten something.
+const LONG_GRACE: Duration = Duration::from_secs(30);
 
 /// The keep time of a group whose label is damaged too.
 const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
@@ -32,7 +32,7 @@ const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
 /// A serial from a server counts modulo this, so that garbage leaves room above it.
 const SERIALS: u64 = 1 << 62;
 
-/// What the marks say of the log, while a server is unsurveyed. Earlier releases stored a `bool` for the first two.
+/// What the marks say of the log, while a server is unsurveyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::map) enum Trust {
     /// It may lack a share.
@@ -40,8 +40,7 @@ pub(in crate::map) enum Trust {
     Unproven,
     /// It lacks a decision.
     Behind,
-    /// The map is provisional, and a silent server may yet prove the log.
-    Pending,
+
     /// It has every share that was opened.
     Proven,
 }
@@ -78,33 +77,35 @@ impl Groups {
             let format = before.latest_format_id(server);
             !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
         };
-        let known = self.servers.keys().chain(&self.unsurveyed).copied();
+        let known =
+            before.numbers().filter(|at| self.has_shares_on(*at) || self.unsurveyed.contains(at));
         for server in BTreeSet::from_iter(known.filter(is_gone)) {
-            self.servers.remove(&server);
+            self.taken.retain(|key| key.0 != server);
+            self.ended.retain(|key| key.0 != server);
             // Whatever the wardens may have forgotten about this server can no longer be found out.
             let was_unsurveyed =
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
-            if was_unsurveyed && self.inherited.is_some() {
-                self.doubt_all(server);
-            }
-            if was_unsurveyed && (self.has_forgotten() || self.inherited.is_some()) && !is_orderly {
+
+            if was_unsurveyed && self.has_forgotten() && !is_orderly {
                 self.doubt_names(server);
             }
             let was_empty = self.is_emptied(server, before)
                 && (self.is_emptied(server, after) || !after.lists(server))
                 && !self.has_forgotten();
             let may_hide_shares = was_unsurveyed
-                && (self.trust != Trust::Proven || planted!("proven-log-is-doubted"));
+                && (self.now.trust != Trust::Proven || planted!("proven-log-is-doubted"));
             self.emptied.remove(&server);
-            for (id, group) in &mut self.living {
-                let is_unknown = may_hide_shares && group.label.born <= self.started_at;
+            for (id, group) in
+                self.living.select(|it| may_hide_shares || it.shares.contains_key(&server))
+            {
+                let is_unknown = may_hide_shares && group.label.born <= self.now.started_at;
                 let is_lost = !is_orderly && !was_empty || planted!("retired-is-lost");
                 if is_lost
                     && (group.exposure.lose(server, before) || is_unknown)
                     && !planted!("lost-share-goes-unnoted")
                 {
                     group.lost_on = Some(server);
-                    self.unproven.entry(*id).and_modify(|may_be_lost| *may_be_lost = true);
+                    self.unproven.update(*id, |may_be_lost| *may_be_lost = true);
                 }
                 group.shares.remove(&server);
                 group.exposure.retire(server);
@@ -122,9 +123,10 @@ impl Groups {
         // A lost server's rack is known only by its number, which a server of another rack may get.
         let counts = |&at: &usize| before.lists(at) || !planted!("lost-number-changes-its-rack");
         if after.members().filter(counts).any(has_joined_a_rack) {
-            for Group { exposure, .. } in self.living.values_mut() {
-                exposure.may_share_racks |=
-                    !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");
+            for (_, Group { exposure, .. }) in
+                self.living.select(|it| !it.exposure.pairs.is_empty())
+            {
+                exposure.may_share_racks |= !planted!("new-rack-goes-unchecked");
             }
         }
     }
@@ -136,65 +138,51 @@ impl Groups {
         })
     }
 
-    /// Hears that the wardens have adopted a pool that has had wardens before.
-    pub(in crate::map) fn start_cold(&mut self, map: &Map, mark: u64, trust: Trust) {
-        // The marks of one adoption say nothing of the shares that it has yet to find.
-        let was_in_doubt = self.trust == Trust::Unproven
+    /// Hears that the wardens go on after a cold start, or rebuild their log.
+    pub(in crate::map) fn start_cold(&mut self, map: &Map, trust: Trust) {
+        // The marks of one cold start say nothing of the shares that it has yet to find.
+        let was_in_doubt = self.now.trust == Trust::Unproven
             && !self.unsurveyed.is_empty()
             && !planted!("second-cold-start-clears-a-doubt");
         if trust != Trust::Behind && !self.has_forgotten() && !was_in_doubt {
-            self.trust = trust;
+            self.now.trust = trust;
         }
-        self.outdo(mark);
         self.outdo(map.revision().0);
-        (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
+        (self.now.started_at, self.now.grace) =
+            (self.now.serial, self.now.grace.max(millis(GRACE)));
         // A member may have come and gone since these disks were written, and have left no trace on a server.
-        for group in self.living.values_mut().filter(|_| !planted!("old-countdown-goes-on")) {
-            group.left = Left::Lately(self.serial);
+        for (_, group) in self.living.select(|_| !planted!("old-countdown-goes-on")) {
+            group.left = Left::Lately(self.now.serial);
         }
-        self.unsurveyed =
+        *self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
         map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
         if let Some(server) = map.members().next().filter(|_| trust == Trust::Behind) {
-            (self.grace, self.trust) = (millis(LONG_GRACE), trust);
+            (self.now.grace, self.now.trust) = (millis(LONG_GRACE), trust);
             self.doubt_all(server);
         }
-    }
-
-    /// Hears that no server is awaited any more. This counts as a decision, so that no mark is zero.
-    pub(in crate::map) fn note_adoption(&mut self) {
-        self.serial += 1;
-        self.decided = self.serial;
-        if !self.has_forgotten() {
-            self.unproven.clear();
-        }
+        self.now.serial += 1;
     }
 
     fn has_forgotten(&self) -> bool {
-        self.trust == Trust::Behind
-    }
-
-    /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
-    pub fn is_behind(&self, mark: u64) -> bool {
-        self.has_forgotten() && self.inherited.is_none()
-            || mark % SERIALS > self.decided && !planted!("close-leaves-no-trace")
+        self.now.trust == Trust::Behind
     }
 
     /// Whether a server that is yet to be surveyed may have any group, or show that it has ended.
     pub fn is_rebuilding(&self) -> bool {
-        self.is_behind(0) && !planted!("join-beside-a-forgotten-group")
+        self.has_forgotten() && !planted!("join-beside-a-forgotten-group")
     }
 
     /// Hears that a server is lost, whose groups the wardens may have forgotten.
     pub(in crate::map) fn doubt_names(&mut self, server: usize) {
         if !planted!("forgotten-group-passes-for-new") {
-            self.forgotten_loss = Some((server, BTreeSet::new()));
+            *self.forgotten_loss = Some((server, BTreeSet::new()));
         }
     }
 
     #[doc(hidden)]
     pub fn forgotten_loss(&self) -> Option<usize> {
-        self.forgotten_loss.as_ref().map(|it| it.0)
+        (*self.forgotten_loss).as_ref().map(|it| it.0)
     }
 
     /// Hears that the groups come from disks, which had the map from `before`.
@@ -202,19 +190,24 @@ impl Groups {
         let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
         let has_changed = after.servers.keys().any(|&at| memory(before, at) != memory(after, at));
         let groups = self.living().filter(|it| it.1.label.name != INDEXES);
-        self.unproven = groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())).collect();
+        for (id, may_be_lost) in
+            Vec::from_iter(groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())))
+        {
+            self.unproven.insert(id, may_be_lost);
+        }
     }
 
     /// Makes all later serials higher than one that a server has.
     fn outdo(&mut self, serial: u64) {
-        self.serial = self.serial.max(serial % SERIALS);
+        self.now.serial = self.now.serial.max(serial % SERIALS);
     }
 
     /// Draws the conclusions, once no server is left to be surveyed.
     fn settle(&mut self) {
         if self.unsurveyed.is_empty() {
-            let unproven = std::mem::take(&mut self.unproven);
-            if std::mem::take(&mut self.trust) == Trust::Behind
+            let unproven = (*self.unproven).clone();
+            self.unproven.retain(|_| false);
+            if std::mem::take(&mut self.now.trust) == Trust::Behind
                 && !planted!("closed-group-lives-again")
             {
                 unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
@@ -229,10 +222,12 @@ impl Groups {
         let had_the_name = self.named(&label.name) == Some(id);
         self.end(id);
         if may_be_lost && had_the_name && !planted!("lost-group-passes-for-closed") {
-            let random = (id.0 ^ self.serial).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
-            let heir = self.find_or_make(Label { born: self.serial, ..label }, random);
+            let random =
+                (id.0 ^ self.now.serial).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+            let heir = self.find_or_make(Label { born: self.now.serial, ..label }, random);
             if let Some(heir) = heir.and_then(|it| self.living.get_mut(&it)) {
-                (heir.lost_on, heir.left) = (heir.lost_on.or(lost_on), Left::Lately(self.serial));
+                (heir.lost_on, heir.left) =
+                    (heir.lost_on.or(lost_on), Left::Lately(self.now.serial));
             }
         }
     }
@@ -263,19 +258,18 @@ impl Groups {
             let id = word.group;
             let has_ended = word.state != GroupState::Live
                 || self.remains_of(id).next().is_some()
-                || self.bygones.get(&id) == Some(&true)
-                || self.is_spent(id);
+                || self.bygones.get(&id) == Some(&true);
             if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
-                let places = self.servers.entry(server).or_default();
-                if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
-                    places.ended.remove(&former);
-                    self.living.entry(former).and_modify(|it| {
+                if let Some(former) = self.taken.insert((server, place), id).filter(|&it| it != id)
+                {
+                    self.ended.remove(&(server, former));
+                    self.living.update(former, |it| {
                         it.shares.remove(&server);
                         it.exposure.retire(server);
                     });
                 }
                 self.take_in(id, label);
-                self.living.entry(id).and_modify(|it| {
+                self.living.update(id, |it| {
                     it.shares.insert(server, place);
                     let kinds = [Copies::One, Copies::Two].into_iter().filter(|&it| word.takes(it));
                     kinds.for_each(|copies| it.exposure.allow(server, copies));
@@ -286,10 +280,10 @@ impl Groups {
                 self.end(id);
             }
         }
-        if !self.inherit(&found, is_cold) && !found.is_empty() {
+        if !found.is_empty() {
             // Later on it is the server that has gone back in time, and no member is forgotten.
             if is_cold {
-                self.grace = millis(LONG_GRACE);
+                self.now.grace = millis(LONG_GRACE);
             }
             self.doubt_all(server);
         }
@@ -303,10 +297,7 @@ impl Groups {
                 let (name, owner) = Default::default();
                 let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP, born: 0 });
                 self.outdo(label.born);
-                // An upgrade has marked the shares of each group that it has found incomplete.
-                let loss = self.forgotten_loss.take_if(|_| self.inherited.is_some());
-                self.make(id, label, Left::Lately(self.serial));
-                self.forgotten_loss = self.forgotten_loss.take().or(loss);
+                self.make(id, label, Left::Lately(self.now.serial));
             }
             (Some(group), Some(label)) if group.label.name != label.name => {
                 let before = std::mem::replace(&mut group.label, label);
@@ -321,8 +312,7 @@ impl Groups {
     }
 
     fn doubt_all(&mut self, server: usize) {
-        self.inherited = None;
-        for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
+        for (_, group) in self.living.select(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
         }
     }

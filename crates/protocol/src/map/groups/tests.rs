@@ -3,9 +3,8 @@ use crate::base::timing::LEASE;
 use crate::map::Map;
 
 fn attend(ticket: u64, stay: Stay, joins: Vec<(String, std::time::Duration)>) -> Change {
-    let (name, (homes, renews)) = ("client".into(), Default::default());
-    let attendance =
-        Attendance { client: 1, name, ticket, call: ticket, stay, joins, homes, renews };
+    let (name, lease) = ("client".into(), Duration::ZERO);
+    let attendance = Attendance { client: 1, name, ticket, call: ticket, stay, joins, lease };
     Change::Attend { attendance, random: 7 }
 }
 
@@ -35,16 +34,4 @@ fn a_tick_that_was_decided_before_a_join_ends_no_group() {
     assert!(groups.named("job").is_some());
     groups.apply(absence(groups.serial()), &map, LEASE);
     assert_eq!(groups.named("job"), None);
-}
-
-#[test]
-fn a_server_with_a_longer_lease_lengthens_the_keep_times_of_older_groups() {
-    let (mut groups, map, lease) = (Groups::default(), Map::default(), 5 * LEASE);
-    groups.apply(join(1), &map, LEASE);
-    let lives = [lease - Duration::from_millis(1), lease].map(|silence| {
-        let tick = Tick { seen: groups.serial(), absent: vec![(1, silence)], ..Tick::default() };
-        groups.apply(Change::Tick(tick), &map, lease);
-        groups.named("job").is_some()
-    });
-    assert_eq!(lives, [true, false]);
 }

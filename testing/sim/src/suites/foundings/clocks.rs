@@ -34,7 +34,7 @@ pub(super) async fn run(pool: &[Rc<World>], seed: u64) {
 async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
     let set = |pages, ahead| {
         async move |it: &Operator| {
-            let it = Operator { clock: it.clock + ahead, ..*it };
+            let it = Operator { ..*it };
             it.set_limit("*", Some(Limit::Pages(pages))).await
         }
     };
@@ -59,7 +59,7 @@ pub(super) async fn lose_the_majority_after_the_read(pool: &[Rc<World>], kept: u
     let first = operator::start(pool, async move |it: &Operator| {
         let fall_silent = async { silent.iter().for_each(|world| pause(world)) };
         let wardens = &Tapped::new(it.wardens, step, fall_silent);
-        let it = Operator { wardens, clock: it.clock + DAY, ..*it };
+        let it = Operator { wardens, ..*it };
         it.set_limit("*", Some(Limit::Pages(1))).await
     });
     if first.outcome().await.is_ok() != (step > 0 || 2 * kept >= pool.len()) {
@@ -86,9 +86,7 @@ async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
     for _ in 0..10 {
         until_done(pool, drain).await;
         let (address, shape) = (operator::address(&pool[2]), lifecycle::shape(world));
-        let undrain = async move |it: &Operator| {
-            Operator { clock: it.clock + DAY, ..*it }.add(&address, &shape).await
-        };
+        let undrain = async move |it: &Operator| Operator { ..*it }.add(&address, &shape).await;
         let running = operator::start(pool, undrain);
         world.sleep(world.rng.up_to(100 * world.scenario.latency)).await;
         running.kill();
@@ -111,7 +109,7 @@ async fn set_limits_in_turn(pool: &[Rc<World>]) {
             pages += 1;
             let ahead = world.rng.up_to(Duration::from_micros(DAY)).as_micros() as u64;
             let set = async move |it: &Operator| {
-                let it = Operator { clock: it.clock + ahead, ..*it };
+                let it = Operator { ..*it };
                 it.set_limit("*", Some(Limit::Pages(pages))).await
             };
             // A short pause ends in the middle of the command.
@@ -160,7 +158,7 @@ async fn drain_in_turn(pool: &[Rc<World>]) {
             let address = operator::address(&pool[last]);
             let shape = Format { force: true, ..lifecycle::shape(world) };
             let set = async move |it: &Operator| {
-                let it = Operator { clock: it.clock + ahead, ..*it };
+                let it = Operator { ..*it };
                 match state {
                     ServerState::Draining => it.drain(last).await,
                     _ => it.add(&address, &shape).await,

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
-use keelring_protocol::council::Replicated;
 use keelring_protocol::layout::ServerState;
 use keelring_protocol::map::{self, Command, Limit, Order, State};
 
@@ -389,8 +388,11 @@ async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
     });
     let unheard = Vec::from_iter(unheard);
     let changes = (0..seed / 2 % 2 * 20).map(|_| Command::ReloadKeys).chain(unheard);
-    for (nonce, command) in (0..).zip([Command::Adopt { found, era }].into_iter().chain(changes)) {
-        rival.apply(Order { nonce, command }).expect("nothing stands in its way");
+    let (history, era) =
+        (found.history, map::Era { id: 7, number: era, wardens: Default::default() });
+    rival.create(found, history, &era);
+    for (nonce, command) in (0..).zip(changes) {
+        rival.decide(Order { nonce, command }).expect("nothing stands in its way");
     }
     for world in theirs {
         let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");

@@ -95,6 +95,7 @@ fn run_loads(seed: u64, traced: bool, case: u64, usual_rate: usize) -> Outcome {
         let (world, last) = (&pool[0], &pool[pool.len() - 1]);
         if case == 4 {
             world.orders.unlisted.set(Some(last.index));
+            crate::run::lifecycle::format_at_once(pool);
             operations::switch_off(last);
         }
         wardens::adopt(pool).await;

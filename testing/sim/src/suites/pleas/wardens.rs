@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::council::roll::Role;
 
 use super::{Cast, run, run_on, scenario};
 use crate::Outcome;
@@ -129,22 +128,15 @@ async fn slow_voter(cast: &Cast) {
 
 /// One server's roll is from the time when the first warden voted alone. That warden hears no plea.
 async fn stale_roll(cast: &Cast) {
-    let council = &cast.world().council;
-    council.keeps_old_rolls.set(true);
-    let cards = council.cards.replace([(fleet::card(0), Role::Voter)].into());
-    fleet::enrol(&cast.pool[cast.variant as usize % 2]);
-    council.cards.replace(cards);
     cast.part_from(&cast.voter(0), 70_000);
     cast.cut_from(1, 70_000);
     cast.expect_kept().await;
-    council.keeps_old_rolls.set(false);
 }
 
 /// A standby becomes the only voter while the client can read no roll.
 async fn standby(cast: &Cast) {
     let world = cast.world();
     fleet::start_voter(&cast.pool, 1);
-    world.council.cards.borrow_mut().insert(fleet::card(1), Role::Standby);
     world.sleep(ms(2_000)).await;
     cast.cut_from(3, 70_000);
     world.sleep(ms(5_000)).await;
@@ -162,7 +154,6 @@ async fn standby_alone(cast: &Cast) {
 /// A standby that has never heard the client becomes the only voter. The client reaches it 20 s later.
 async fn new_voter(cast: &Cast) {
     let (world, standby) = (cast.world(), fleet::start_voter(&cast.pool, 1));
-    world.council.cards.borrow_mut().insert(fleet::card(1), Role::Standby);
     cast.part_from(&standby, 55_000);
     cast.plead(40_000).await;
     make_only_voter(cast, 1);
@@ -177,7 +168,7 @@ async fn council_grows(cast: &Cast) {
     world.sleep(ms(5_000)).await;
     for place in 1..3 {
         let voter = fleet::start_voter(&cast.pool, place);
-        world.council.cards.borrow_mut().insert(fleet::card(place), Role::Voter);
+        fleet::relist(world, 0..place + 1);
         world.voters.0.borrow_mut().push(Rc::downgrade(&voter.process));
     }
     world.sleep(ms(10_000)).await;
@@ -189,6 +180,6 @@ async fn council_grows(cast: &Cast) {
 }
 
 fn make_only_voter(cast: &Cast, place: usize) {
-    cast.world().council.cards.replace([(fleet::card(place), Role::Voter)].into());
+    fleet::relist(cast.world(), place..place + 1);
     cast.world().voters.0.replace(vec![Rc::downgrade(&cast.voter(place).process)]);
 }

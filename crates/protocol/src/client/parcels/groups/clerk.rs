@@ -70,8 +70,8 @@ pub(super) struct Clerk {
 struct Assurance {
     /// The servers on which the leader has seen our seats.
     seen_on: Vec<usize>,
-    /// How many adoptions the map had had. Wardens that adopt the pool again may have forgotten us.
-    adoptions: u64,
+    /// How many cold starts the map had had. After each, the wardens may have forgotten us.
+    cold_starts: u64,
     checked_at: Instant,
 }
 
@@ -165,7 +165,7 @@ impl Groups {
     pub async fn run_clerk(&self) -> Infallible {
         let (clerk, runtime) = (&self.clerk, &*self.sessions.runtime);
         let (mut assurance, mut due) = (Assurance::default(), Instant::NEVER);
-        // The map's adoptions when the wardens last had all our memberships.
+        // The map's cold_starts when the wardens last had all our memberships.
         let mut known_in = 0;
         loop {
             let is_due = self.now() >= due;
@@ -174,14 +174,14 @@ impl Groups {
                 || !clerk.departures.left.borrow().is_empty();
             let must_call = is_due && (clerk.is_in_doubt.get() || !self.is_assured(&mut assurance));
             if (has_news || must_call) && self.expect_standing().is_ok() {
-                assurance.adoptions = self.sessions.settings().adoptions();
+                assurance.cold_starts = self.sessions.settings().cold_starts();
                 let seen_on = match select(pin!(self.attend()), pin!(self.remind(known_in))).await {
                     Either::Left((seen_on, _)) => seen_on,
                 };
                 if seen_on.is_none() {
                     runtime.sleep_until(self.now() + RECONNECT).await;
                 } else if !clerk.is_in_doubt.get() {
-                    known_in = assurance.adoptions;
+                    known_in = assurance.cold_starts;
                 }
                 (assurance.seen_on, assurance.checked_at) =
                     (seen_on.unwrap_or_default(), self.now());
@@ -202,7 +202,7 @@ impl Groups {
     /// us, so we keep telling our servers that some member has yet to be heard. After a crash, our seats' end says the rest.
     async fn remind(&self, known_in: u64) -> Infallible {
         let may_be_forgotten = || {
-            self.sessions.settings().adoptions() != known_in
+            self.sessions.settings().cold_starts() != known_in
                 && !self.clerk.held().is_empty()
                 && !planted!("forgotten-member-never-pleads")
         };
@@ -247,7 +247,7 @@ impl Groups {
         let has_paused =
             self.now() > std::mem::replace(&mut assurance.checked_at, self.now()) + PAUSE;
         let is_seen = !assurance.seen_on.is_empty() && assurance.seen_on.iter().all(is_valid);
-        let is_remembered = assurance.adoptions == self.sessions.settings().adoptions();
+        let is_remembered = assurance.cold_starts == self.sessions.settings().cold_starts();
         self.clerk.members.borrow().is_empty()
             || (is_seen && !has_paused || planted!("unseen-member-stays-silent"))
                 && (is_remembered || planted!("forgotten-member-stays-silent"))
@@ -273,11 +273,11 @@ impl Groups {
             false => Stay::Except(left),
         };
         clerk.ticket.update(|ticket| ticket + u64::from(is_change));
-        let (homes, renews) = Default::default();
+        let lease = self.sessions.known.term.get().lease();
         let (client, name, ticket) = (clerk.client, clerk.name.clone(), clerk.ticket.get());
         let call = clerk.calls.replace(clerk.calls.get() + 1) + 1;
         let request =
-            Request::Attend(Attendance { client, name, ticket, call, stay, joins, homes, renews });
+            Request::Attend(Attendance { client, name, ticket, call, stay, joins, lease });
 
         let Some(reply) = self.ask_once::<Attended>(&request, &clerk.why).await else {
             clerk.is_known.update(|it| it || clerk.why.get() != Some(Unanswered::NoWarden));
@@ -299,7 +299,7 @@ impl Groups {
         let Request::Attend(Attendance { joins, .. }) = request else { unreachable!() };
         for ((wish, (name, _)), id) in wishes.into_iter().zip(joins).zip(reply.joined) {
             let outcome = match id {
-                Some(id) => Ok(self.admit(id, reply.founding, &name)),
+                Some(id) => Ok(self.admit(id, reply.history, &name)),
                 None if reply.is_full => Err(ParcelError::TooManyGroups { server: 0 }.into()),
                 None => {
                     clerk.wishes.borrow_mut().push(wish);
@@ -321,9 +321,8 @@ impl Groups {
         Some(reply.seen_on)
     }
 
-    fn admit(&self, (id, born): (GroupId, u64), founding: u64, name: &str) -> Rc<Member> {
-        let new =
-            || Rc::new(Member::new((id, born), founding, name, self.clerk.departures.clone()));
+    fn admit(&self, (id, born): (GroupId, u64), history: u64, name: &str) -> Rc<Member> {
+        let new = || Rc::new(Member::new((id, born), history, name, self.clerk.departures.clone()));
         let member = self.clerk.member(id).unwrap_or_else(new);
         self.clerk.members.borrow_mut().insert(id, Rc::downgrade(&member));
         member

@@ -68,7 +68,7 @@ impl Groups {
         if !planted!("list-trusts-its-own-shelves") {
             lookup.shelves = shelves.into();
         }
-        self.sessions.expect_no_dispute().await?;
+
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
         let mut indexes = lookup.shelves.values().map(|it| &it.index).filter(|it| !it.is_empty());
@@ -178,8 +178,8 @@ impl Groups {
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {
-        let &Member { id: group, born, founding, .. } = member;
-        let closing = Closing { group, name: member.name.clone(), born, founding };
+        let &Member { id: group, born, history, .. } = member;
+        let closing = Closing { group, name: member.name.clone(), born, history };
         let (request, mut waited) = (Request::Close(closing), self.sessions.silence());
         let mut late = None;
         loop {
@@ -190,7 +190,7 @@ impl Groups {
             })?;
             member.has_ended.set(true);
             if silent.is_empty() && working.is_empty() {
-                return self.sessions.expect_no_dispute().await;
+                return Ok(());
             } else if silent.is_empty() {
                 late = Some(Failure::TimedOut);
                 continue;

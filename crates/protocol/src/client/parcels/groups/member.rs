@@ -18,7 +18,7 @@ pub struct Member {
     pub id: GroupId,
     pub(crate) name: String,
     pub(super) born: u64,
-    pub(super) founding: u64,
+    pub(super) history: u64,
     /// Whether the wardens have said that the group has ended.
     pub(super) has_ended: Cell<bool>,
     /// The shares that were open when we last saw them, by server.
@@ -42,7 +42,7 @@ pub(super) struct Departures {
 impl Member {
     pub(super) fn new(
         (id, born): (GroupId, u64),
-        founding: u64,
+        history: u64,
         name: &str,
         departures: Rc<Departures>,
     ) -> Member {
@@ -51,7 +51,7 @@ impl Member {
             id,
             name: name.into(),
             born,
-            founding,
+            history,
             has_ended,
             shares,
             lookups,

@@ -9,7 +9,7 @@ use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::map::groups::INDEXES;
 
 use super::Stage;
-use crate::actors::{fleet, operator};
+use crate::actors::operator;
 use crate::base::executor::{Time, ms};
 use crate::machines::node::word;
 use crate::suites::groups::oracle::{Event, Parcel};
@@ -51,7 +51,6 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     if let Err(error) = start().outcome().await {
         pool[0].fail("stuck", format!("an upgrade gives {error:?}"));
     }
-    pool[..4].iter().for_each(|world| fleet::enrol(world));
 }
 
 impl Stage {

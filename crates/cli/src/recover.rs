@@ -1,0 +1,36 @@
+//! `keelring recover` has the wardens rebuild their log from the servers.
+
+use anyhow::{Result, bail};
+use keelring::admin;
+
+use crate::flags::PoolFile;
+use crate::output::say;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run this when `keelring doctor` says so. Every warden must run, and every server must answer or be \
+    given up. Pages and parcels stay where they are, but after a rebuild every group says that it may have lost some. \
+    If the log is current, this only removes the lost servers. It is safe to run again."
+)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// Remove this server with its pages and parcels, since its node is stopped for good. May be repeated
+    #[arg(long, value_name = "N")]
+    lost: Vec<usize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let troubles = admin::recover(&args.pool.load()?, &args.lost)?;
+    if let Some(server) = troubles.forgotten_loss {
+        eprintln!(
+            "warning: a forgotten group may have lain on server {server}, so every new group counts as partly lost; \
+             once their jobs know, run `keelring group accept-loss`"
+        );
+    }
+    if let Some(wait) = troubles.wait {
+        bail!("the wardens' log is current, but {wait}");
+    }
+    say("the wardens' log is current");
+    Ok(())
+}

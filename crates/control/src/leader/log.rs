@@ -1,0 +1,77 @@
+//! The leader's way into the log.
+//!
+//! It decides on a draft, which is the state with all that it has decided so far. One batch of changed rows is under way
+//! at a time, and the decisions that are made meanwhile form the next. If a batch fails, the draft is worthless, and so
+//! this leader decides nothing more.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+
+use keelring_protocol::base::notify::Notify;
+use keelring_protocol::council::{Deposed, Leadership};
+use keelring_protocol::map::State;
+
+pub(super) struct Log {
+    draft: RefCell<State>,
+    /// How many decisions have been made, and how many of those are committed.
+    decided: Cell<u64>,
+    committed: Cell<u64>,
+    has_failed: Cell<bool>,
+    has_news: Notify,
+    waiting: RefCell<Vec<Waker>>,
+}
+
+/// Fails all decisions once nobody writes them any more.
+struct Writer<'a>(&'a Log);
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.0.has_failed.set(true);
+        self.0.wake();
+    }
+}
+
+impl Log {
+    pub fn new(state: State) -> Log {
+        let (decided, committed, has_failed, has_news, waiting) = Default::default();
+        Log { draft: state.into(), decided, committed, has_failed, has_news, waiting }
+    }
+
+    /// Makes a decision, and gives its outcome once that is committed.
+    pub async fn decide<T>(&self, decide: impl FnOnce(&mut State) -> T) -> Result<T, Deposed> {
+        let outcome = decide(&mut self.draft.borrow_mut());
+        let (number, mut is_waiting) = (self.decided.replace(self.decided.get() + 1), None);
+        self.has_news.notify();
+        poll_fn(|context| {
+            if self.committed.get() > number {
+                return Poll::Ready(Ok(()));
+            } else if self.has_failed.get() {
+                return Poll::Ready(Err(Deposed));
+            } else if is_waiting.replace(self.committed.get()) != Some(self.committed.get()) {
+                self.waiting.borrow_mut().push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await
+        .map(|()| outcome)
+    }
+
+    /// Commits the decisions, until that fails.
+    pub async fn write(&self, leadership: &dyn Leadership<State>) -> Deposed {
+        let _writer = Writer(self);
+        loop {
+            self.has_news.notified().await;
+            let (decided, batch) = (self.decided.get(), self.draft.borrow_mut().take_changes());
+            if leadership.commit(batch).await != Ok(true) {
+                return Deposed;
+            }
+            self.committed.set(decided);
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        self.waiting.take().into_iter().for_each(Waker::wake);
+    }
+}

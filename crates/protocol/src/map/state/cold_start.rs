@@ -1,0 +1,98 @@
+//! The three decisions with which an era can begin: a new pool, a log that goes on, and one that is rebuilt.
+
+use super::State;
+use crate::council::WardenList;
+use crate::map::groups::Trust;
+use crate::map::servers::{FormatRecord, Revision};
+use crate::map::view::Map;
+use crate::planted;
+
+/// The time from one cold start of the wardens to the next.
+#[derive(Clone, Debug)]
+pub struct Era {
+    /// A random number.
+    pub id: u64,
+    /// Counts the cold starts that the wardens' disks remember.
+    pub number: u32,
+    /// The wardens that have begun it.
+    pub wardens: WardenList,
+}
+
+/// What the servers know, from which a log is rebuilt.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// The newest map.
+    pub map: Map,
+    /// Each member that has a region of that map's history, with the region's format and its mark.
+    pub regions: Vec<(usize, FormatRecord, u64)>,
+    /// The members that an operator has given up.
+    pub lost: Vec<usize>,
+}
+
+impl State {
+    /// Begins a pool with this [first](Map::first) map and a random id for its history, unless there is a pool.
+    pub fn create(&mut self, first: Map, history: u64, era: &Era) {
+        if !self.map.has_servers() {
+            *self.map = Map { history, ..first };
+            self.begin(era, Revision::default());
+        }
+    }
+
+    /// Goes on with a log of which no server is ahead. The caller has found that safe.
+    pub fn resume(&mut self, era: &Era, is_proven: bool) {
+        if !self.is_current_in(era.id) {
+            self.begin(era, Revision::default());
+            self.groups
+                .start_cold(&self.map, if is_proven { Trust::Proven } else { Trust::Unproven });
+            if !is_proven && !planted!("guess-is-forgotten") {
+                *self.has_guessed = true;
+            }
+        }
+    }
+
+    /// Merges the log with what the servers know. Every group is flagged, and none can be joined, entered or
+    /// closed until the leader has taken in every server's shares.
+    pub fn rebuild(
+        &mut self,
+        Findings { map, regions, lost }: &Findings,
+        era: &Era,
+    ) -> Result<(), String> {
+        let (before, mut next) = ((*self.map).clone(), self.next_map());
+        if !before.has_servers()
+            || before.is_foreign_to(map)
+            || map.revision > before.revision && !planted!("wardens-ignore-a-newer-map")
+        {
+            next.clone_from(map);
+        }
+        next.outdo(map.revision, era.number);
+        regions.iter().for_each(|(server, format, _)| next.accept_format(*server, format));
+        next.give_up(lost)?;
+        regions.iter().for_each(|&(.., mark)| self.lineage.accept(mark));
+        self.groups.follow(&before, &next, false);
+        self.groups.demand_proofs(&before, &next);
+        self.groups.start_cold(&next, Trust::Behind);
+        let guessed = next.members().next().filter(|_| std::mem::take(&mut *self.has_guessed));
+        next.loss_since(&before).or(guessed).into_iter().for_each(|at| self.groups.doubt_names(at));
+        self.geometries.retain(|&at| next.latest_format_id(at) == before.latest_format_id(at));
+        self.lifetimes.retain(|at| self.geometries.contains_key(at));
+        *self.map = next;
+        self.begin(era, map.revision);
+        Ok(())
+    }
+
+    /// Removes members of a current log whose nodes an operator has stopped for good.
+    pub fn give_up(&mut self, lost: &[usize]) -> Result<(), String> {
+        let mut next = self.next_map();
+        next.give_up(lost)?;
+        self.follow(next, false);
+        self.lineage.decide_in(self.lineage.tip.era);
+        Ok(())
+    }
+
+    fn begin(&mut self, era: &Era, seen: Revision) {
+        self.map.outdo(seen, era.number);
+        self.map.wardens.advance(&era.wardens);
+        self.lineage.decide_in(era.id);
+        *self.may_be_old = false;
+    }
+}
