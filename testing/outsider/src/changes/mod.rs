@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Check drains after an upgrade from format 7 instead
     #[arg(long, conflicts_with = "copies")]
     upgraded: bool,
+    /// Judge the record that a run has kept in this directory, and run nothing
+    #[arg(long, value_name = "DIRECTORY")]
+    record: Option<PathBuf>,
     /// Be this client of a run
     #[arg(long, hide = true, requires = "pool")]
     client: Option<u16>,
@@ -34,10 +37,16 @@ pub struct Arguments {
     pool: Option<PathBuf>,
 }
 
-pub fn run(Arguments { seed, copies, upgraded, client, pool }: Arguments) -> Result<ExitCode> {
+pub fn run(
+    Arguments { seed, copies, upgraded, record, client, pool }: Arguments,
+) -> Result<ExitCode> {
     if let (Some(id), Some(pool)) = (client, pool) {
         client::run(&pool, id, copies)?;
         return Ok(ExitCode::SUCCESS);
+    }
+    if let Some(directory) = record {
+        let passed = judge::report(&record::Record::read(&directory, copies)?);
+        return Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
     let directory = tempfile::Builder::new().prefix("keelring-changes").tempdir_in("/dev/shm")?;
     let play = if copies { director::copies::play } else { director::play };

@@ -1,5 +1,9 @@
 //! What clients sent and got back, and what was done to them meanwhile.
 
+use std::fs;
+use std::path::Path;
+
+use anyhow::Context;
 use bytemuck::{CheckedBitPattern, NoUninit};
 use keelring::{Busy, Error, ParcelError};
 use rustix::time::{ClockId, clock_gettime};
@@ -159,4 +163,50 @@ pub struct Record {
     pub notes: Vec<Note>,
     /// What the director itself saw go wrong.
     pub failures: Vec<String>,
+}
+
+impl Record {
+    /// Reads the record that a run has kept. It lacks the director's own failures.
+    pub fn read(directory: &Path, copies: bool) -> anyhow::Result<Record> {
+        let text = fs::read_to_string(directory.join("notes")).context("cannot read the notes")?;
+        let mut lines = text.lines();
+        let began = lines.next().and_then(|line| line.strip_prefix("Began ")?.parse().ok());
+        let began = began.context("the notes do not say when the run began")?;
+        let notes =
+            lines.map(|line| Note::parse(line).with_context(|| format!("bad note: {line}")));
+        let notes = notes.collect::<anyhow::Result<_>>()?;
+        Ok(Record { copies, began, events: read_events(directory)?, notes, failures: vec![] })
+    }
+}
+
+impl Note {
+    fn parse(line: &str) -> Option<Note> {
+        use What::*;
+        let [what, from, to] = Vec::from_iter(line.split(' '))[..] else { return None };
+        let number: u32 = what.split(['(', ')']).nth(1).unwrap_or("0").parse().ok()?;
+        let what = ([Killed, Paused, Cut, Evicted].map(|kind| kind(number as u16)).into_iter())
+            .chain(
+                [NodeKilled, NodePaused, MemoryLost, Draining, Emptied]
+                    .map(|kind| kind(number as usize)),
+            )
+            .chain([GroupLeft(number), Limited, CopiesLost, WardenKilled, MoverKilled])
+            .chain([NoWardens, CommandKilled])
+            .find(|it| format!("{it:?}") == what)?;
+        Some(Note { what, from: from.parse().ok()?, to: to.parse().ok()? })
+    }
+}
+
+/// The events of all clients, in the order of the clients' numbers.
+pub fn read_events(directory: &Path) -> anyhow::Result<Vec<Event>> {
+    let mut events = vec![];
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "events") {
+            let bytes = fs::read(path)?;
+            let whole = bytes.chunks_exact(size_of::<Event>());
+            events.extend(whole.map(bytemuck::checked::pod_read_unaligned::<Event>));
+        }
+    }
+    events.sort_by_key(|event| event.client);
+    Ok(events)
 }

@@ -20,7 +20,7 @@ use rustix::process::Signal;
 use crate::api::{Client, Group, Listed};
 use crate::changes::client::{self, Worker};
 use crate::changes::record::{
-    Call, Event, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now,
+    Call, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now, read_events,
 };
 use crate::process::{Process, address};
 use crate::proxy::{Cut, Proxy};
@@ -162,12 +162,7 @@ impl World {
             let _ = fs::remove_file(self.region(server));
         }
 
-        let mut events = vec![];
-        for id in (0..self.started.load(SeqCst)).chain([DIRECTOR]) {
-            let bytes = fs::read(self.path(&format!("{id}.events"))).unwrap_or_default();
-            let whole = bytes.chunks_exact(size_of::<Event>());
-            events.extend(whole.map(bytemuck::checked::pod_read_unaligned::<Event>));
-        }
+        let events = read_events(&self.directory)?;
         let notes = self.notes.lock().unwrap().clone();
         let lines = notes.iter().map(|note| format!("{:?} {} {}\n", note.what, note.from, note.to));
         fs::write(

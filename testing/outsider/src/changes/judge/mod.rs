@@ -22,6 +22,8 @@ struct Life {
     used: Time,
     read: Time,
     group: u32,
+    /// When its seal began. A seal can take effect although it fails, or its client dies before the answer.
+    will_seal: Option<Time>,
     seal: Option<Event>,
     will_free: Option<Time>,
     freed: Option<Time>,
@@ -114,7 +116,10 @@ impl<'a> Judge<'a> {
                 Call::Page => life.pages += 1,
                 Call::Write | Call::Read => life.used = life.used.max(event.asked),
                 Call::Return => life.left = Some(event.asked),
-                Call::WillSeal => (life.left, life.group) = (Some(event.asked), event.value),
+                Call::WillSeal => {
+                    (life.left, life.will_seal) = (Some(event.asked), Some(event.asked));
+                    life.group = event.value;
+                }
                 Call::Seal => life.seal = Some(*event),
                 Call::ReadParcel if event.value == 1 => life.read = life.read.max(event.asked),
                 Call::WillFree => earliest(&mut life.will_free, event.asked),
@@ -252,9 +257,8 @@ impl<'a> Judge<'a> {
             }
             // A parcel gives up a page in a drain of that page's server. Its reads are still judged.
             let drain = What::Emptied((first.value / PAGES) as usize);
-            let may_have_moved = life
-                .seal
-                .is_some_and(|s| s.asked < at && self.notes(s.asked, at).any(|n| n.what == drain));
+            let may_have_moved = (life.seal.map(|seal| seal.asked).or(life.will_seal))
+                .is_some_and(|from| from < at && self.notes(from, at).any(|n| n.what == drain));
             let needed = if may_have_moved { life.used } else { life.used.max(life.read) };
             verdict.check("untold", needed < at, case);
             let is_free = match &life.seal {
@@ -325,7 +329,7 @@ mod tests {
     use super::*;
 
     /// A page of server 1 is sealed at 10 s, and perhaps lent again at 30 s. The parcel is read at 50 s.
-    fn violations(notes: &[(What, Time, Time)], is_lent: bool, read: Answer) -> Vec<&'static str> {
+    fn record(notes: &[(What, Time, Time)], is_lent: bool, read: Answer) -> Record {
         let event = |call, object, second: Time, value| {
             let at = second * SECOND;
             Event { answered: at, value, servers: 2, ..Event::new(0, call, object, at) }
@@ -339,8 +343,40 @@ mod tests {
         events.extend(is_lent.then(|| event(Call::Page, 2, 30, PAGES)));
         let note = |&(what, from, to)| Note { what, from: from * SECOND, to: to * SECOND };
         let notes = notes.iter().map(note).collect();
-        let record = Record { copies: false, began: 0, events, notes, failures: vec![] };
-        Judge::new(&record).judge().violations.into_keys().collect()
+        Record { copies: false, began: 0, events, notes, failures: vec![] }
+    }
+
+    fn names(record: &Record) -> Vec<&'static str> {
+        Judge::new(record).judge().violations.into_keys().collect()
+    }
+
+    fn violations(notes: &[(What, Time, Time)], is_lent: bool, read: Answer) -> Vec<&'static str> {
+        names(&record(notes, is_lent, read))
+    }
+
+    #[test]
+    fn a_parcel_whose_seal_was_never_answered_moves_only_as_any_other_does() {
+        let unanswered = |server, from, to, read| {
+            let notes = [(What::Killed(0), 10, 99), (What::Emptied(server), from, to)];
+            let mut record = record(&notes, true, read);
+            record.events.retain(|event| event.call != Call::Seal);
+            record
+        };
+        assert_eq!(names(&unanswered(1, 20, 25, Answer::Ok)), [""; 0]);
+        assert_eq!(names(&unanswered(1, 20, 25, Answer::WrongBytes)), ["corrupt"]);
+        for (server, from, to) in [(0, 20, 25), (1, 2, 8), (1, 31, 35)] {
+            assert_eq!(names(&unanswered(server, from, to, Answer::Ok)), ["untold"]);
+        }
+
+        // A drain excuses no transfer of the page itself, and nothing that was never to be sealed.
+        for call in [Call::Read, Call::Write] {
+            let mut used = unanswered(1, 20, 25, Answer::Ok);
+            used.events.push(Event::new(0, call, 1, 40 * SECOND));
+            assert_eq!(names(&used), ["untold"]);
+        }
+        let mut unsealed = unanswered(1, 20, 25, Answer::Ok);
+        unsealed.events.retain(|event| event.call != Call::WillSeal);
+        assert_eq!(names(&unsealed), ["untold"]);
     }
 
     #[test]
