@@ -40,7 +40,7 @@ A name with a slash is a scene of the simulator. The tests in the last table are
 | Row | The fault | The test |
 |---|---|---|
 | 11 | A distant caller starves. | `far_caller_beside_one_rival`, `far_caller_that_gives_first` |
-| 17 | A reclaim is late while its server keeps restarting. | `restarts_put_a_reclaim_off` |
+| 17 | A reclaim is late while its server keeps restarting. | Fixed since, and guarded by `leases/death-before-restarts` |
 | 22 | A return is slow under 660 kbit/s. | `return_waits_for_a_paused_servers_turn` |
 | 23 | A page is kept for a caller that has gone. | `page_is_kept_for_a_caller_that_has_gone` |
 | 27 | Each dying reclaimer costs a second. | `many_reclaimers_die_in_a_row` |

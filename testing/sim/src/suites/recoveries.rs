@@ -27,6 +27,9 @@ pub(super) const COUNT: u64 = 10;
 const LONG_LEASE: Duration = Duration::from_secs(1_000);
 
 scene!("leases/death-before-restarts", 0..4, |seed, traced| run(11, seed, traced));
+scene!("leases/death-before-restarts-once-late", 2_000_000_000..2_000_000_001, |seed, traced| {
+    run(11, seed, traced)
+});
 scene!("leases/short-lives", 0..4, |seed, traced| run(17, seed, traced));
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
