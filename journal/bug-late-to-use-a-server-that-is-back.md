@@ -21,6 +21,6 @@ A server that had just reported a lost lease used to be exempt from the knocks. 
 
 ## What is still open
 
-A client whose lease has ended needs about 19 round trips from its SYN to a page, and SYNs are 0.25 s apart. From 40 ms away, one run of 400 took 1.01 s. So the scene that must pass has 33 ms, and the open case at 45 ms is `distant_client_comes_back_late`.
+A client whose lease has ended needs about 19 round trips from its SYN to a page, and SYNs are 0.25 s apart. From 40 ms away, one run of 400 once took 1.01 s, so the scene that must pass has 33 ms. Today all 192 runs pass from 40 ms and from 45 ms, and one from 60 ms takes 1.16 s. That is the open case `distant_client_comes_back_late`.
 
 For 30 s after a false alarm, a client suspects its own machine, and knocks only once its sessions have failed. More dials are what cost leases there. In a pool of over 40 servers, the knocks reach the rest at eight a second.

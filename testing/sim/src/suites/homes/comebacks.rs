@@ -27,7 +27,7 @@ scene!("homes/comeback", 0..5 * CASES, |seed, traced| {
     run_comeback(seed, traced, twists[(seed / CASES % 5) as usize])
 });
 scene!("homes/distant-comeback", 0..4 * CASES, |seed, traced| {
-    // From 40 ms away a rare run is late, which is a known issue. This seed and later ones search for that.
+    // From 60 ms away a run can be late, which is a known issue. This seed and later ones search for that.
     const OPEN: u64 = 2_000_000_000;
     let run = |(millis, seed), traced| run_comeback(seed, traced, Twist::Distant(ms(millis)));
     let mut cases =
