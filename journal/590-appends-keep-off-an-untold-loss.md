@@ -1,7 +1,5 @@
 # Appends keep off a server whose loss is untold
 
-**Status:** in part replaced by [entry 821](821-a-loss-is-announced.md). An append that needs such a server now uses it.
-
 ## The problem
 
 Promise 1 says that a client which has lost a lease is told before any further call on that server succeeds. [Streams with two copies or an overflow](541-a-stream-keeps-its-own-copies.md) passed the notice by,

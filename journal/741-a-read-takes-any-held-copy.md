@@ -14,7 +14,7 @@ The read was only passing on the notice of the first loss, because promise 1 let
 | **The read uses the restored copy, and leaves the notice** | Chosen. It deletes a rule. |
 
 The notice keeps a program from relying on pages that are gone. A stream's reader names no page and no server, and cannot tell which copy it got, so it learns nothing about them from a success.
-The next grab still gives the notice, and any use of a lost page still fails. An append takes new pages, so it follows [the rule for grabs](590-appends-keep-off-an-untold-loss.md) as before. [Entry 821](821-a-loss-is-announced.md) has since changed that.
+The next grab still gives the notice, and any use of a lost page still fails. An append takes new pages, so it follows [the rule for grabs](590-appends-keep-off-an-untold-loss.md) as before.
 
 ## A pair that could not be read
 

@@ -1,6 +1,6 @@
-# 821. A loss is announced, so that streams need not report it
+# 821. An event does not tell a program of a lost lease
 
-**Status:** adopted. It changes entries [590](590-appends-keep-off-an-untold-loss.md) and [741](741-a-read-takes-any-held-copy.md).
+**Status:** built and taken back. [The patch](a-loss-is-announced.patch) has the code and its tests.
 
 ## The problem
 
@@ -13,16 +13,18 @@ No choice of errors can mend both. Let one server of two reboot, let a stream's 
 |---|---|
 | A `Busy` that only gives the notice | It is true, but the read of a pair fails, against promise 7. |
 | Fail only if the program held plain pages there | Returns are counted late, so some errors would still be false. A program with only streams would still not be told. |
-| **Tell the program by an event too** | Chosen. |
+| Tell the program by an event too | Built, as below, and rejected. |
+| **Let the append report the loss** | Kept. It is what promise 1 demands, and a repeat of the append succeeds. |
 
-## The decision
+## The event
 
 `Client::lost_leases` gives a channel. The background thread puts each loss there before it starts that server's next lease, so before any further call there can succeed.
 A stream with two copies or an overflow still keeps off the server while another will do. Otherwise it uses the server, and leaves the error to the next grab or call on parcels.
 
-## What is left
+## Why it lost
 
 A program that does not look at the channel can see a stream's call succeed before it sees the error. C and Python have no such channel. They have the count `leases_lost`, which rises before the next lease, and a warning in the log.
+So the event would have weakened promise 1 for every program that exists, to spare some of them one error.
 A stream with one copy and no overflow still reports the notice as a grab does, since its own earlier chunks may be among the lost pages.
 
-**Tests.** `an_append_that_needs_such_a_server_succeeds_after_the_loss_is_announced`, with the planted bugs `loss-is-not-announced` and `shunned-server-stays-shunned`.
+**The patch's test** is `an_append_that_needs_such_a_server_succeeds_after_the_loss_is_announced`, with the planted bugs `loss-is-not-announced` and `shunned-server-stays-shunned`.

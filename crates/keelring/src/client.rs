@@ -371,18 +371,6 @@ impl Client {
         fork::is_inherited(self.number)
     }
 
-    /// Announces each lease that this client loses from now on.
-    ///
-    /// A loss is in the channel before any further call on that server succeeds. The next grab or
-    /// call on parcels gives [`Error::LeaseLost`] all the same. A stream that has lost nothing does not.
-    pub fn lost_leases(&self) -> std::sync::mpsc::Receiver<crate::LeaseId> {
-        let (watcher, losses) = std::sync::mpsc::channel();
-        if !self.is_inherited() {
-            crate::os::lock::lock(&self.shared.loss_watchers).push(watcher);
-        }
-        losses
-    }
-
     /// What this client has done so far. In a forked child, these are the figures at the fork.
     pub fn stats(&self) -> Stats {
         self.shared.stats()

@@ -3,7 +3,6 @@
 use std::cell::UnsafeCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -14,7 +13,6 @@ use keelring_protocol::{Fault, Instant, ServerId, ServerSet, ServerTable, Unusab
 
 use crate::calls::Calls;
 use crate::io::Io;
-use crate::os::lock::lock;
 use crate::os::platform::{self, Os};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
@@ -71,8 +69,6 @@ pub(crate) struct Shared {
     pub calls: Calls,
     /// The draining servers of which a caller has been told.
     pub drains_told: Mutex<ServerSet>,
-    /// Those who are told of each lost lease.
-    pub loss_watchers: Mutex<Vec<Sender<LeaseId>>>,
 }
 
 impl Shared {
@@ -95,7 +91,6 @@ impl Shared {
             servers: ServerTable::default(),
             stopped: AtomicBool::new(false),
             drains_told: Mutex::default(),
-            loss_watchers: Mutex::default(),
         });
         shared.set_entry(Some(shared.clone()));
         Ok(shared)
@@ -104,7 +99,6 @@ impl Shared {
     /// Makes the client's pages find no client.
     pub fn unregister(&self) {
         self.set_entry(None);
-        lock(&self.loss_watchers).clear();
     }
 
     fn set_entry(&self, entry: Option<Arc<Shared>>) {

@@ -12,7 +12,6 @@ use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
 use super::thread_times::ThreadTimes;
 use crate::options::OnRefill;
 use crate::os::clock;
-use crate::os::lock::lock;
 use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
 
@@ -136,12 +135,6 @@ impl SessionListener for ServerListener {
     }
 
     fn lease_lost(&self) {
-        // The next lease has not begun, so no call on this server can succeed before the watchers are told.
-        let lost = self.shared.cache.lease(self.server);
-        if let Some(lease) = lost.filter(|_| !keelring_protocol::planted!("loss-is-not-announced"))
-        {
-            lock(&self.shared.loss_watchers).retain(|watcher| watcher.send(lease).is_ok());
-        }
         let LastRenewal { posted_at, thread_times, session_end, retries } =
             &*self.last_renewal.borrow();
         let session = session_end.as_ref().map_or(String::new(), |(ended_at, why)| {

@@ -497,30 +497,25 @@ fn appends_keep_off_a_server_until_its_lost_lease_is_told() {
 }
 
 #[test]
-fn an_append_that_needs_such_a_server_succeeds_after_the_loss_is_announced() {
+fn an_append_that_needs_such_a_server_gives_the_notice() {
     for copies in [1, 2] {
         let (fixture, client) = pool(&[""; 2][..copies.into()]);
         let (folder, bytes) = (tempfile::tempdir().unwrap(), noise(CHUNKS * CHUNK_LEN));
-        let losses = client.lost_leases();
         lose_first_lease(&fixture, &client);
         let overflow = Overflow::directory(&folder).unwrap();
         let stream = Stream::with_overflow(client.clone(), twice().with_copies(copies), overflow);
-        let announced = losses.try_recv().unwrap();
+        assert!(matches!(stream.append(&bytes), Err(Error::LeaseLost { server: 0, .. })));
         stream.append(&bytes).and_then(|()| stream.trim()).unwrap();
         await_held(&client, 0..1, PAGES);
         assert_whole(&stream);
-        let grab = client.grab();
-        assert!(matches!(grab, Err(Error::LeaseLost { server: 0, lease }) if lease == announced));
-        assert!(losses.try_recv().is_err());
     }
 }
 
 #[test]
 fn a_read_that_needs_such_a_server_gives_the_bytes_and_leaves_the_notice() {
     let (mut fixture, client) = pool(&[""; 2]);
-    let (stream, losses) = (filled(&client, twice()), client.lost_leases());
+    let stream = filled(&client, twice());
     lose_first_lease(&fixture, &client);
-    assert_eq!(losses.try_recv().unwrap().server(), 0);
     eventually(|| (client.stats().writes.completed >= 3 * CHUNKS as u64).then_some(()));
     assert_whole(&stream);
 

@@ -59,7 +59,7 @@ impl Target {
         clock::now() + self.options.deadline.unwrap_or(self.shared.io.deadline())
     }
 
-    /// Begins a call of the user's. A stream that can do without a server keeps off it while it can, until a call has reported its loss.
+    /// Begins a call of the user's. A stream that can do without a server keeps off it until its loss is told.
     pub fn store(&self, until: Instant) -> Result<BlockingStore<'_>> {
         fork::check(self.shared.number())?;
         let notices = match self.copies() > 1 || self.overflow.is_some() {
@@ -191,14 +191,14 @@ impl Target {
 
     /// Writes a chunk that the pool has refused to the overflow, if there is one.
     pub fn spill(&self, bytes: &[u8], why: Error) -> Result<Place> {
-        // A `LeaseLost` has used up the notice, so it must reach the user.
-        let is_pools_fault = !matches!(
-            why,
-            Error::LeaseLost { .. }
-                | Error::Closed
-                | Error::Forked
-                | Error::Busy(crate::Busy::Interrupted)
-        );
+        // No other call would be given this notice.
+        let is_notice =
+            matches!(why, Error::LeaseLost { .. }) && !planted!("overflow-hides-the-notice");
+        let is_pools_fault = !is_notice
+            && !matches!(
+                why,
+                Error::Closed | Error::Forked | Error::Busy(crate::Busy::Interrupted)
+            );
         let Some(overflow) = self.overflow.as_ref().filter(|_| is_pools_fault) else {
             return Err(why);
         };

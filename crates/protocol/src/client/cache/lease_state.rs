@@ -12,7 +12,7 @@ pub enum Notices {
     Given,
     /// The grab leaves the notice to another call, and takes no page of that server.
     Avoided,
-    /// The grab leaves the notice, and may take pages of that server. Its caller must rely on no page of the lost lease.
+    /// The grab leaves the notice, and may take pages of that server. It must not be part of a user's call.
     Ignored,
 }
 

@@ -59,10 +59,8 @@ impl<H: StoreHost> Store<H> {
             let Some(server) = self.best_apart(others) else {
                 let sites = self.host.cache().sites();
                 let is_apart = |server| others.ids().all(|other| sites.are_apart(server, other));
+                self.give_notice(is_apart).map_err(StoreError::Refused)?;
                 let apart = ServerSet::from_iter(sites.lending().filter(|&at| is_apart(at)));
-                if self.stop_shunning(|server| apart.contains(server.get())) {
-                    continue;
-                }
                 turns.full |= self.given_up();
                 let rest = apart.without(turns.full);
                 let doubt = self.doubt(std::mem::take(&mut turns), apart);

@@ -7,8 +7,7 @@
 //!    search of its ring has found no batch for this client. No proof is needed that it is empty.
 //!    The pool is full only once every server that could take the bytes is. A silent one is not.
 //! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice. A call
-//!    that can do without the server keeps off it instead, unless no other will do. Then it uses the
-//!    server and leaves the notice. It relies on the host, which announces each loss before the next lease begins.
+//!    that can do without the server keeps off it instead, and gives the notice only if no other will do.
 //!
 //! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
 
@@ -277,8 +276,8 @@ impl<H: StoreHost> Store<H> {
         let mut verdict = Refusal::Contention;
         while pages.len() < count {
             match self.bound_to(pages) {
-                Some(only) => _ = self.stop_shunning(|server| server == only),
-                None if self.candidates().next().is_none() => _ = self.stop_shunning(|_| true),
+                Some(only) => self.give_notice(|server| server == only)?,
+                None if self.candidates().next().is_none() => self.give_notice(|_| true)?,
                 None => {}
             }
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
@@ -346,9 +345,10 @@ impl<H: StoreHost> Store<H> {
             }
             if let Some(server) = left {
                 self.avoided |= server;
-                if has_other || self.stop_shunning(|_| true) {
+                if has_other {
                     continue;
                 }
+                self.give_notice(|_| true)?;
             }
             if is_full {
                 unasked = ServerSet::default();
@@ -403,15 +403,16 @@ impl<H: StoreHost> Store<H> {
         self.notices == Notices::Avoided && self.host.cache().owes_notice(server)
     }
 
-    /// Opens the shunned servers to this call if one of them answers and `would_do`, and says whether it has.
-    fn stop_shunning(&mut self, would_do: impl Fn(ServerId) -> bool) -> bool {
-        let (cache, now) = (self.host.cache(), self.now());
-        let is_needed = |at| self.shuns(at) && would_do(at) && cache.is_valid(at, now);
-        let stops = cache.lenders().any(is_needed) && !planted!("shunned-server-stays-shunned");
-        if stops {
-            self.notices = Notices::Ignored;
-        }
-        stops
+    /// Fails with the notice of a shunned server that answers and `would_do`, which opens it to the next call.
+    fn give_notice(&self, would_do: impl Fn(ServerId) -> bool) -> Result<(), Refusal> {
+        let cache = self.host.cache();
+        let is_needed = |at| {
+            self.shuns(at)
+                && would_do(at)
+                && cache.is_valid(at, self.now())
+                && !planted!("shunned-server-stays-shunned")
+        };
+        cache.report_loss_among(is_needed).map_or(Ok(()), |lease| Err(Refusal::LeaseLost(lease)))
     }
 
     /// The only server that may have a chunk's next pages.
