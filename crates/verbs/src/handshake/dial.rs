@@ -9,11 +9,13 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsFd;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select, select_all, select_ok};
 use rustix::io::Errno;
+use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
@@ -32,6 +34,9 @@ const DIALS: u32 = (SILENCE_MAX.as_millis() / REDIAL.as_millis()) as u32;
 
 /// A handshake that has waited for this long is probably lost, and a newer one takes its place.
 const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// After so long without a packet, TCP asks whether the other end is still there.
+const IDLE_PROBE: Duration = Duration::from_secs(15);
 
 /// How long a dial waits for a name lookup if it knows an earlier answer.
 const LOOKUP_WAIT: Duration = Duration::from_millis(50);
@@ -315,6 +320,7 @@ impl Dialer {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         stream.set_nodelay(true)?;
+        probe_when_idle(&*stream)?;
         Ok(stream)
     }
 
@@ -368,6 +374,14 @@ impl Dialer {
         *running = None;
         found.map_err(io::Error::other)?
     }
+}
+
+/// A firewall or NAT forgets an idle connection, and then drops its packets without a word. TCP's probes keep its state.
+/// They carry no data, the kernel sends them even for a stopped process, and a failed one ends in a reset and not in a FIN.
+pub(crate) fn probe_when_idle(socket: &impl AsFd) -> Result<(), Errno> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, IDLE_PROBE)?;
+    sockopt::set_tcp_keepintvl(socket, IDLE_PROBE / 3)
 }
 
 /// The first answer to any of several staggered attempts, each at all of the addresses.

@@ -12,17 +12,14 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use rustix::net::{RecvFlags, SendFlags, connect_unspec, recv, send, shutdown, sockopt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::{Line, Served, signed};
 use crate::event_loop::{Watched, with_tokio};
 use crate::handshake::Signer;
+use crate::handshake::dial::probe_when_idle;
 use crate::handshake::kept_socket::BareSocket;
 use crate::{ConnectError, planted};
-
-/// After so long without a packet, each end asks whether the other is still there. That also keeps a firewall's state.
-const IDLE_PROBE: Duration = Duration::from_secs(15);
 
 /// TCP repeats a lost packet less and less often, so a new connection gets through a cut that has healed sooner.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
@@ -52,12 +49,6 @@ fn canonical(ends: [SocketAddr; 2]) -> [SocketAddr; 2] {
     ends.map(|end| SocketAddr::new(end.ip().to_canonical(), end.port()))
 }
 
-fn probe_when_idle(stream: &TcpStream) -> io::Result<()> {
-    sockopt::set_socket_keepalive(stream, true)?;
-    sockopt::set_tcp_keepidle(stream, IDLE_PROBE)?;
-    Ok(sockopt::set_tcp_keepintvl(stream, IDLE_PROBE / 3)?)
-}
-
 impl Line {
     /// Makes a connection of that kind. This must be called inside an event loop.
     ///
@@ -68,7 +59,6 @@ impl Line {
         let opening = async {
             let (stream, signer) = self.connect().await?;
             let ends = canonical([stream.local_addr()?, stream.peer_addr()?]);
-            probe_when_idle(&stream)?;
             sockopt::set_tcp_user_timeout(&*stream, UNACKNOWLEDGED_MAX.as_millis() as u32)
                 .map_err(io::Error::from)?;
             let (has_failed, is_finished, waker) = Default::default();

@@ -15,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::pacing::unpace_loopback;
 use crate::channel::ChannelError;
+use crate::handshake::dial::probe_when_idle;
 use crate::handshake::{self, ClientSocket, Greeting, Hello, Signer};
 use crate::{ConnectError, Keyring};
 
@@ -84,6 +85,7 @@ fn new_socket(node: SocketAddr) -> Result<TcpStream, Errno> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
+    probe_when_idle(&socket)?;
     unpace_loopback(&socket, node);
     Ok(socket.into())
 }
