@@ -6,6 +6,7 @@ from typing import Any
 
 import dask.array as da
 import numpy as np
+import odd_columns
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -46,6 +47,17 @@ def test_a_digest_ignores_only_the_order_of_rows(column: Any) -> None:
     assert len({digest([0, 1], each) for each in picks}) == len(picks)
 
 
+@pytest.mark.parametrize("leaf", odd_columns.LEAVES)
+def test_a_digest_takes_every_layout_and_value(leaf: str) -> None:
+    def digest(*slices: pa.Array) -> bytes:
+        return digests.of_rows(pa.table({"odd": pa.chunked_array(slices)}))
+
+    for name, column in odd_columns.nestings(odd_columns.LEAVES[leaf]).items():
+        rows = [column[at : at + 1] for at in range(4)]
+        assert len(set(map(digest, rows))) == 4, name
+        assert digest(column) == digest(*reversed(rows)) == digest(column[1:], rows[0]), name
+
+
 @pytest.mark.parametrize("kind", ["labels", "lists", "one list", "records"])
 def test_a_digest_takes_little_memory(kind: str) -> None:
     numbers = pa.array(np.arange(1 << 20, dtype=np.float32))
@@ -81,6 +93,11 @@ def test_a_digest_takes_slices_of_a_map_whose_records_have_a_null_field() -> Non
     rows = [[("key", {"value": value, "note": None})] for value in (0, 1, 2, 1)]
     table = pa.table({"tags": pa.array(rows, kind)})
     assert digests.of_rows(table[1:3]) == digests.of_rows(table[2:]) != digests.of_rows(table[:2])
+
+
+def test_a_digest_takes_records_with_objects_that_only_cloudpickle_can() -> None:
+    records = (np.array([(lambda at=at: at,)], [("call", object)]) for at in range(2))
+    assert len(set(map(digests.of_padded, records))) == 2
 
 
 def test_a_digest_goes_by_the_values_of_categories() -> None:

@@ -3,7 +3,7 @@
     DASK_DISTRIBUTED__SCHEDULER__PRELOAD='["keelring.dask"]'
     DASK_KEELRING__POOL_FILE=/etc/keelring/pool.toml
 
-Dask still plans the graph, and splits, encodes and joins the data. A transfer task puts its blocks
+Dask still plans the graph, and splits and joins the data. A transfer task puts its blocks
 in one parcel, and returns a *receipt*. The barrier task turns the receipts into a *manifest*, which
 fixes one parcel for each input. Any worker can then read any output, again and again.
 

@@ -24,22 +24,6 @@ Place = keelring.ParcelRef | Overflow
 ENTRY = np.dtype([("start", np.int64), ("digest", f"V{digests.DIGEST_BYTES}")])
 
 
-@dataclasses.dataclass(frozen=True, eq=False)
-class Receipt:
-    """Where one input's blocks are. There is an entry for each output, and one for the end."""
-
-    run_id: int
-    # The task that made this, and the scheduler's number for that run of the task.
-    attempt: tuple[Key, int]
-    partition: Any
-    place: Place
-    entries: np.ndarray
-    digest: bytes
-
-    def __sizeof__(self) -> int:
-        return int(self.entries.nbytes)
-
-
 class Block(NamedTuple):
     partition: Any
     place: Place
@@ -49,31 +33,52 @@ class Block(NamedTuple):
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
+class Receipt:
+    """Where one input's blocks are. There is an entry for each output, and one for the end."""
+
+    run_id: int
+    # The task that made this, and the scheduler's number for that run of the task.
+    attempt: tuple[Key, int]
+    # What all the input's blocks need, as `frames` describes. An array's head is empty.
+    head: Block
+    entries: np.ndarray
+    digest: bytes
+
+    def __sizeof__(self) -> int:
+        return int(self.entries.nbytes)
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
 class Manifest:
     """All the receipts. `entries` has a column for each, and is in a parcel if it is large."""
 
     run_id: int
-    inputs: tuple[tuple[Any, Place], ...]
+    heads: tuple[Block, ...]
     entries: np.ndarray | keelring.ParcelRef
     # The digest of each output's entries. These travel through Dask, and never through the pool.
     seals: tuple[bytes, ...]
 
-    def blocks(self, output: int, pool: Pool) -> list[Block]:
-        """The blocks of one output that are not empty."""
+    def streams(self, output: int, pool: Pool) -> list[list[Block]]:
+        """One output's blocks in the inputs' order. A head comes before those that share it."""
         if isinstance(self.entries, keelring.ParcelRef):
-            rows: np.ndarray = np.empty((2, len(self.inputs)), ENTRY)
+            rows: np.ndarray = np.empty((2, len(self.heads)), ENTRY)
             read = pool.client().read_parcel_into
             past_losses(read, self.entries, rows.view(np.uint8), offset=output * rows[0].nbytes)
         else:
             rows = self.entries[output : output + 2]
         digests.check(rows.tobytes(), self.seals[output])
-        spans = zip(self.inputs, *rows.tolist(), strict=True)
-        return [
-            Block(at, place, a, b - a, digest)
-            for (at, place), (a, digest), (b, _) in spans
-            if b > a
-        ]
+        streams: list[list[Block]] = []
+        spans = zip(self.heads, *rows.tolist(), strict=True)
+        for head, (start, digest), (end, _) in sorted(spans, key=lambda span: span[0].partition):
+            if end == start:
+                continue
+            if not head.size:
+                streams.append([])
+            elif not streams or streams[-1][0].digest != head.digest:
+                streams.append([head])
+            streams[-1].append(head._replace(start=start, size=end - start, digest=digest))
+        return streams
 
     def __sizeof__(self) -> int:
         inline = 0 if isinstance(self.entries, keelring.ParcelRef) else int(self.entries.nbytes)
-        return inline + 128 * len(self.inputs) + 64 * len(self.seals)
+        return inline + 256 * len(self.heads) + 64 * len(self.seals)

@@ -59,10 +59,16 @@ class Store:
             return None if self._overflows else self._put_in_pool(data)
         return None
 
-    def read(self, blocks: Sequence[Block]) -> list[memoryview]:
-        buffers = [np.empty(block.size, np.uint8).data for block in blocks]
+    def read(self, streams: Sequence[Sequence[Block]]) -> list[memoryview]:
+        """Gives the blocks of each stream end to end."""
+        wholes, pieces = [], []
+        for blocks in streams:
+            wholes.append(rest := np.empty(sum(block.size for block in blocks), np.uint8).data)
+            for block in blocks:
+                pieces.append((block, rest[: block.size]))
+                rest = rest[block.size :]
         parcels, kept = [], []
-        for block, buffer in zip(blocks, buffers, strict=True):
+        for block, buffer in pieces:
             if isinstance(block.place, Overflow):
                 kept.append((block.place, buffer, block.start))
             else:
@@ -71,9 +77,9 @@ class Store:
             past_losses(self._pool.client().read_parcels_into, parcels)
         if kept:
             sync(self._worker.loop, self._fetch, kept)
-        for block, buffer in zip(blocks, buffers, strict=True):
+        for block, buffer in pieces:
             digests.check(buffer, block.digest)
-        return buffers
+        return wholes
 
     def read_kept(self, name: str, start: int, size: int) -> bytes:
         if not self._folder:

@@ -11,16 +11,16 @@ from dask.context import thread_state
 from distributed import Reschedule, Worker
 from distributed.protocol import Serialize
 from distributed.shuffle import ShuffleWorkerPlugin
-from distributed.shuffle._arrow import buffers_to_table, concat_tables, deserialize_table
+from distributed.shuffle._arrow import buffers_to_table
 from distributed.shuffle._core import ShuffleSpec
 from distributed.shuffle._exceptions import DataUnavailable
 from distributed.shuffle._pickle import pickle_bytelist, unpickle_bytestream
 from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
 import keelring
-from keelring.dask import digests
+from keelring.dask import digests, frames
 from keelring.dask.history import INPUT
-from keelring.dask.manifest import ENTRY, Manifest, Receipt
+from keelring.dask.manifest import ENTRY, Block, Manifest, Receipt
 from keelring.dask.pool import POOL_ERRORS, Pool, close_apart
 from keelring.dask.store import Store
 
@@ -56,13 +56,14 @@ class PoolRun:
     def __init__(
         self, spec: PoolSpec, run_id: int, span_id: str | None, plugin: ShuffleWorkerPlugin
     ) -> None:
-        # Dask splits a partition by worker, so each output passes for a worker of its own.
-        outputs = dict.fromkeys(spec.inner.output_partitions)
+        outputs = dict.fromkeys(spec.inner.output_partitions, 0)
         self._slots = {output: slot for slot, output in enumerate(outputs)}
-        diskless = dataclasses.replace(spec.inner, disk=False)
-        self._run = diskless.create_run_on_worker(run_id, span_id, self._slots, plugin)
-        self._pool, self._worker = spec.pool, plugin.worker
         self._is_frame = isinstance(spec.inner, DataFrameShuffleSpec)
+        # Dask splits an array by worker, so each of its outputs passes for a worker of its own.
+        workers = outputs if self._is_frame else self._slots
+        diskless = dataclasses.replace(spec.inner, disk=False)
+        self._run = diskless.create_run_on_worker(run_id, span_id, workers, plugin)
+        self._pool, self._worker = spec.pool, plugin.worker
         self.store = Store(plugin.worker, self._run, spec.pool, spec.group, spec.disk)
         if not spec.uses_pool:
             self.store.avoid_pool()
@@ -75,18 +76,13 @@ class PoolRun:
         self._run.validate_data(data)
         task = self._worker.state.tasks[thread_state.key]
         attempt = task.key, task.run_id
-        frames, entries = self._encode(data, partition_id)
-        if self._is_frame and frames:
-            digest = digests.of_rows(concat_tables(map(deserialize_table, frames)))
-        elif digests.may_have_padding(data):
-            digest = digests.of_padded(data)
-        else:
-            digest = digests.of_bytes(entries.tobytes())
-        encoded = b"".join(frames)
-        del frames
-        place = self.store.put(encoded)
+        encode = self._encode_frame if self._is_frame else self._encode_array
+        encoded, entries, digest = encode(data, partition_id)
+        size = int(entries["start"][0])
+        seal = digests.of_bytes(memoryview(encoded)[:size])
+        head = Block(partition_id, self.store.put(encoded), 0, size, seal)
         task.metadata[INPUT] = self.id, digest
-        return Receipt(self.run_id, attempt, partition_id, place, entries, digest)
+        return Receipt(self.run_id, attempt, head, entries, digest)
 
     def make_manifest(self, receipts: Sequence[Receipt]) -> Manifest:
         told = [(*each.attempt, each.digest) for each in receipts]
@@ -98,25 +94,25 @@ class PoolRun:
                     "a fault made a shuffle's inputs run again, and they gave other rows than "
                     "those that are in use; discard what the job has written, and run it again"
                 )
-        inputs = tuple((each.partition, each.place) for each in receipts)
+        heads = tuple(each.head for each in receipts)
         entries = np.stack([each.entries for each in receipts], axis=1)
         seals = tuple(digests.of_bytes(entries[n : n + 2].tobytes()) for n in self._slots.values())
         is_large = entries.nbytes > _INLINE_BYTES_MAX
         parcel = self.store.offer(entries.view(np.uint8)) if is_large else None
-        return Manifest(self.run_id, inputs, parcel or entries, seals)
+        return Manifest(self.run_id, heads, parcel or entries, seals)
 
     def read_output(self, manifest: Manifest, partition_id: Any) -> Any:
         self._refuse_misnumbered(partition_id)
         try:
-            blocks = manifest.blocks(self._slots[partition_id], self._pool)
-            buffers = self.store.read(blocks)
+            streams = manifest.streams(self._slots[partition_id], self._pool)
+            buffers = self.store.read(streams)
         except POOL_ERRORS as error:
             if not self.store.ask("lost", why=repr(error)):
                 raise
             raise Reschedule from error
         if not self.store.ask("use", key=thread_state.key):
             raise Reschedule
-        inputs = [block.partition for block in blocks]
+        inputs = [blocks[0].partition for blocks in streams]
         reader = copy.copy(self._run)
         reader._read_from_disk = lambda _: self._decode(inputs, buffers)
         return reader._get_output_partition(partition_id, thread_state.key)
@@ -132,25 +128,45 @@ class PoolRun:
         if is_join and key[-1] == partition_id and max(self._slots) >= len(self._slots):
             raise ValueError("Dask cannot choose these partitions of a join; persist it first")
 
-    def _encode(self, data: Any, partition_id: Any) -> tuple[list[bytes], np.ndarray]:
-        sizes: np.ndarray = np.zeros(len(self._slots) + 1, np.int64)
-        entries: np.ndarray = np.zeros(len(sizes), ENTRY)
-        frames: list[bytes] = []
+    def _encode_frame(self, data: Any, _: Any) -> tuple[bytes, np.ndarray, bytes]:
+        """Gives the input's bytes, their entries, and the digest that tells its runs apart."""
+        if (table := frames.to_table(self._run, data)) is None:
+            return b"", self._entries(b"", 0, {}), digests.of_bytes()
+        digest = digests.of_rows(table)
+        encoded, head, sizes = frames.encode(self._run, table, self._slots)
+        return encoded, self._entries(encoded, head, sizes), digest
+
+    def _encode_array(self, data: Any, partition_id: Any) -> tuple[bytes, np.ndarray, bytes]:
+        sizes, pickles = {}, []
         for slot, (_, shard) in sorted(self._run._shard_partition(data, partition_id).items()):
-            block = [shard] if self._is_frame else pickle_bytelist([piece for _, piece in shard])
-            sizes[slot + 1] = sum(map(len, block))
-            entries["digest"][slot] = digests.of_bytes(*block)
-            frames += block
-        entries["start"] = sizes.cumsum()
-        return frames, entries
+            block = pickle_bytelist([piece for _, piece in shard])
+            sizes[slot] = sum(map(len, block))
+            pickles += block
+        encoded = b"".join(pickles)
+        entries = self._entries(encoded, 0, sizes)
+        if digests.may_have_padding(data):
+            return encoded, entries, digests.of_padded(data)
+        return encoded, entries, digests.of_bytes(entries.tobytes())
+
+    def _entries(self, encoded: bytes, head: int, sizes: dict[int, int]) -> np.ndarray:
+        """The blocks follow the head, in the order of their slots."""
+        entries: np.ndarray = np.zeros(len(self._slots) + 1, ENTRY)
+        starts = entries["start"]
+        starts[0] = head
+        for slot, size in sizes.items():
+            starts[slot + 1] = size
+        starts[:] = starts.cumsum()
+        for slot in sizes:
+            block = memoryview(encoded)[starts[slot] : starts[slot + 1]]
+            entries["digest"][slot] = digests.of_bytes(block)
+        return entries
 
     def _decode(self, inputs: list[Any], buffers: list[memoryview]) -> list[Any]:
         if not buffers:
             raise DataUnavailable
         if not self._is_frame:
             return [pieces for buffer in buffers for pieces in unpickle_bytestream(buffer)]
-        table = buffers_to_table(zip(inputs, buffers, strict=True))
-        return [table.drop([self._run.column]) if self._run.drop_column else table]
+        return [buffers_to_table(zip(inputs, buffers, strict=True))]
 
 
 class PoolWorkerPlugin(ShuffleWorkerPlugin):
