@@ -1,6 +1,6 @@
 package org.apache.spark.shuffle.keelring
 
-import java.util.UUID
+import java.util.{BitSet, UUID}
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.TimeUnit.MILLISECONDS
 
@@ -41,7 +41,6 @@ private object Driver {
   val Summed = "summed"
   val Reads = "reads"
   val Found = "found"
-  val Withdraws = "withdraws"
 
   /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
   private val SecondOpinionMs = 1000L
@@ -65,8 +64,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   /** The executors that have failed to read from a server which answers the driver. */
   private val cutOff = TrieMap.empty[String, Unit]
 
-  private val reruns = TrieMap.empty[Int, Reruns]
-  private def rerunsOf(shuffle: Int) = reruns.getOrElseUpdate(shuffle, new Reruns)
+  private val reruns = new Reruns(tracker, tasks)
 
   // The context is complete by the first shuffle.
   private lazy val sc = SparkContext.getActive.get
@@ -80,11 +78,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   override def initializeApplication(): java.util.Map[String, String] = {
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
+    preferNoHosts()
     pool.regularly {
-      // A task that prefers an invented host waits for a later offer, which Spark's local mode never makes by itself.
-      SparkContext.getActive.filter(_.isLocal).foreach(_.schedulerBackend.reviveOffers())
-      // A task may outlive its shuffle, and so begin a new record of it.
-      reruns --= reruns.keys.filterNot(tracker.containsShuffle)
+      reruns.tidy()
       if (dropped.nonEmpty) sweep()
     }
     super.initializeApplication()
@@ -94,7 +90,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
     dropped(shuffle) = tasks.nextId
-    reruns -= shuffle
+    reruns.drop(shuffle)
     val parcels = outputsInPool(shuffle)
     // Spark would otherwise look for a shuffle service on the invented hosts.
     tracker.shuffleStatuses.get(shuffle).foreach(_.removeOutputsByFilter(Location.isInPool))
@@ -106,6 +102,16 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   override def cleanupApplication(): Unit = {
     pool.closeGroup()
     pool.close()
+  }
+
+  /**
+   * A reduce task would prefer the invented hosts of its inputs, and wait for a core there. Spark has read
+   * `spark.shuffle.reduceLocality.enabled` before it makes the plug-in, so this changes what it has read.
+   */
+  private def preferNoHosts(): Unit = {
+    val field = classOf[MapOutputTrackerMaster].getDeclaredField("shuffleLocalityEnabled")
+    field.setAccessible(true)
+    field.setBoolean(tracker, false)
   }
 
   /**
@@ -154,23 +160,11 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
-      case (Driver.Summed, shuffle: Int, map: Int, output: Long, sum: Long) =>
-        val record = rerunsOf(shuffle)
-        record.note(map, output, sum)
-        // The scheduler gets to this before it hears of the task's end.
-        tasks.betweenEvents(record.planners ++= tasks.plannersOf(shuffle))
-        // A plan that was made from the sizes may skip the partitions that were empty.
-        def isUsed = record.planners.exists(tasks.hasEnded) || tasks.isCached(shuffle)
-        if (record.admitsAsSame(map, sum)) context.reply(true)
-        else tasks.betweenEvents(context.reply(!isUsed && record.admitsAsOther(map, tracker.getEpoch)))
-          .failed.foreach(context.sendFailure)(ThreadUtils.sameThread)
-      case (Driver.Reads, shuffle: Int, task: Long, maps: Range) =>
-        context.reply(tasks.epochOf(task).flatMap(rerunsOf(shuffle).grant(task, _, maps)))
-      case (Driver.Found, shuffle: Int, outputs: Array[(Int, Option[Long])] @unchecked) =>
-        context.reply(rerunsOf(shuffle).agrees(outputs))
-      case (Driver.Withdraws, shuffle: Int, task: Long) =>
-        reruns.get(shuffle).foreach(_.withdraw(task))
-        context.reply(true)
+      case (Driver.Summed, shuffle: Int, map: Int, output: Long, sum: Long, rows: Long, filled: BitSet) =>
+        reruns.judge(shuffle, Run(map, output, sum, rows, filled))
+          .onComplete(_.fold(context.sendFailure, context.reply))(ThreadUtils.sameThread)
+      case (Driver.Reads, shuffle: Int, task: Long, maps: Range) => context.reply(reruns.grant(shuffle, task, maps))
+      case (Driver.Found, shuffle: Int, outputs: Array[(Int, Option[Long])] @unchecked) => context.reply(reruns.agrees(shuffle, outputs))
       case Driver.Samples => context.reply(samples)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
       // so all servers that the reader cannot use are given up at once. A replaced parcel is old news.

@@ -55,7 +55,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   /** For each shuffle, the files that a decommissioned executor has sent. Only our resolver knows of them. */
   private val migrated = new ConcurrentHashMap[Int, OpenHashSet[Long]]
 
-  override val shuffleBlockResolver: IndexShuffleBlockResolver = new IndexShuffleBlockResolver(conf, null, migrated) {
+  override val shuffleBlockResolver: IndexShuffleBlockResolver = new Resolver(conf, migrated) {
     override def getBlockData(block: BlockId, dirs: Option[Array[String]]): ManagedBuffer =
       starting.get.flatMap(_.buffer(block)).getOrElse(super.getBlockData(block, dirs))
   }
@@ -66,9 +66,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     if (isPushed(handle)) return super.getWriter(handle, map, context, metrics)
-    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), map, sum))
     val digest = new RowDigest(dependency(handle), map, shuffleBlockResolver)
-    new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), digest, isAdmitted)
+    def ask() = driver.askSync[Option[Boolean]](
+      (Driver.Summed, handle.shuffleId, context.partitionId(), map, digest.sum, digest.rowCount, digest.filled))
+    new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), digest, context, () => ask())
   }
 
   private def chooseWriter[K, V](
@@ -169,12 +170,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     }
   }
 
-  /** Until this task fails, the driver admits no run of these map tasks that has other rows. Gives those that have had one. */
-  private def claim(shuffle: Int, maps: Range, context: TaskContext): Array[Int] = {
-    val task = context.taskAttemptId()
-    context.addTaskFailureListener((_, _) => driver.ask[Boolean]((Driver.Withdraws, shuffle, task)): Unit)
-    driver.askSync[Option[Array[Int]]]((Driver.Reads, shuffle, task, maps)).getOrElse(throw replaced(shuffle, context.partitionId()))
-  }
+  /** Tells the driver's [[Reruns]] which map tasks this task reads. Gives those that have had unlike runs. */
+  private def claim(shuffle: Int, maps: Range, context: TaskContext): Array[Int] =
+    driver.askSync[Option[Array[Int]]]((Driver.Reads, shuffle, context.taskAttemptId(), maps))
+      .getOrElse(throw replaced(shuffle, context.partitionId()))
 
   /** Fails unless a reader's `blocks` come of the same runs of the `unlike` map tasks as every other reader's. */
   private def agree(shuffle: ShuffleDependency[_, _, _], unlike: Array[Int], partitions: Range, blocks: Array[(BlockId, Long, Int)]): Unit = {

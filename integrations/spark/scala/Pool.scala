@@ -2,7 +2,6 @@ package org.apache.spark.shuffle.keelring
 
 import java.io.{ByteArrayOutputStream, File}
 import java.nio.ByteBuffer
-import java.nio.file.{Files, StandardCopyOption}
 import java.util.Base64
 import java.util.concurrent.TimeUnit.SECONDS
 
@@ -35,16 +34,7 @@ private class Native {
   @native def close(id: Long): Unit
 }
 
-private object Native extends Native {
-  private val name = s"/keelring/linux-${System.getProperty("os.arch")}/libkeelring_spark.so"
-  private val copy = Files.createTempFile("keelring", ".so")
-  try {
-    val library = Option(getClass.getResourceAsStream(name))
-      .getOrElse(throw new UnsatisfiedLinkError(s"The jar has no $name; build it on such a machine"))
-    try Files.copy(library, copy, StandardCopyOption.REPLACE_EXISTING) finally library.close()
-    System.load(copy.toString)
-  } finally Files.delete(copy)
-}
+private object Native extends Native
 
 /**
  * Spark knows a map output by the executor that has it. An output in the pool has an invented
@@ -92,14 +82,15 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   private val copies = conf.get("spark.keelring.copies", "1").trim
   require(copies == "1" || copies == "2", "spark.keelring.copies must be 1 or 2")
 
-  private val id = Native.open(
-    conf.get(Pool.FileKey),
-    group,
-    conf.get("spark.app.name", ""),
-    millis("spark.keelring.keepTime", "60s"),
-    millis("spark.keelring.readTimeout", "15s"),
-    millis("spark.keelring.writeTimeout", "15s"),
-    copies.toInt)
+  private val keepMs = millis("spark.keelring.keepTime", "60s")
+  private val readMs = millis("spark.keelring.readTimeout", "15s")
+  private val writeMs = millis("spark.keelring.writeTimeout", "15s")
+
+  /** A JVM that cannot load the library is like one that reaches no server. */
+  private val session: Either[String, Long] = Library.load(conf)
+    .toLeft(Native.open(conf.get(Pool.FileKey), group, conf.get("spark.app.name", ""), keepMs, readMs, writeMs, copies.toInt))
+  private def id: Long = session.fold(why => throw new IllegalStateException(why), identity)
+
   private val timer = ThreadUtils.newDaemonSingleThreadScheduledExecutor("keelring-timer")
   private val lastWarned = TrieMap.empty[String, Long]
 
@@ -142,6 +133,7 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   /** Reads the extents into a direct buffer, end to end, or fails with [[Lost]]. */
   def read(extents: collection.IndexedSeq[Extent], into: ByteBuffer): Future[Unit] = Future {
     firstJoin.get()
+    for (why <- session.left) throw Lost(extents.groupBy(_.at.executorId).values.map(_.head.at -> why).toList)
     val (errors, ranges) = (new Array[String](extents.size), new Array[Long](2 * extents.size))
     for (at <- extents.indices) {
       ranges(2 * at) = extents(at).offset
@@ -170,16 +162,17 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   }
 
   /** The servers that answer. */
-  def answering: Set[Int] = Native.answering(id).toSet
+  def answering: Set[Int] = session.fold(_ => Set.empty, Native.answering(_).toSet)
 
   /** The servers that answer, as long as one that has failed a read does not. */
-  def answeringDespiteFailure: Option[Set[Int]] = Option(Native.answeringDespiteFailure(id)).map(_.toSet)
+  def answeringDespiteFailure: Option[Set[Int]] =
+    session.fold(_ => Some(Set.empty), id => Option(Native.answeringDespiteFailure(id)).map(_.toSet))
 
   def closeGroup(): Unit = attempt("free all pages before the keep time")(Native.closeGroup(id))
 
   def close(): Unit = {
     timer.shutdown()
-    Native.close(id)
+    session.foreach(Native.close)
   }
 
   /** Spark carries on if the pool refuses. Each kind of refusal is logged at most once a minute. */

@@ -8,7 +8,8 @@ import org.apache.spark.unsafe.Platform
 
 /**
  * Gathers each partition's rows until they fill a frame. The buffers grow as they are used, with memory that
- * Spark grants. When it grants no more, all of them are sent as they are, so spilling writes no file.
+ * Spark grants. When it grants no more, or another of the task's operators needs that memory, all of them are
+ * sent as they are. So spilling writes no file.
  *
  * @param send takes a partition, and its rows with their length in bytes
  */
@@ -20,11 +21,20 @@ private class RowBuffers(partitions: Int, memory: TaskMemoryManager, send: (Int,
   private val buffers = new Array[Array[Byte]](partitions)
   private val filled = new Array[Int](partitions)
   private var held, most = 0L
+  private val owner = Thread.currentThread
+
+  /** Once another operator has needed memory, asking for it again would only make that operator spill. */
+  private var isContested = false
+
+  /** Another thread has taken back the memory of buffers that are yet to be sent. */
+  @volatile private var mustFlush = false
+
   Arrays.fill(buffers.asInstanceOf[Array[AnyRef]], Array.emptyByteArray)
 
   def peakBytes: Long = most
 
   def add(partition: Int, row: UnsafeRow): Unit = {
+    if (mustFlush) flushAll()
     val size = row.getSizeInBytes
     if (size > frameBytes - 4) {
       flush(partition)
@@ -46,11 +56,26 @@ private class RowBuffers(partitions: Int, memory: TaskMemoryManager, send: (Int,
   def discard(): Unit = {
     Arrays.fill(buffers.asInstanceOf[Array[AnyRef]], Array.emptyByteArray)
     held = 0
-    if (getUsed > 0) freeMemory(getUsed)
+    mustFlush = false
+    giveBack()
   }
 
-  /** Another consumer may ask from another thread. Spark's own shuffle writer does not spill for others either. */
-  override def spill(size: Long, trigger: MemoryConsumer): Long = 0
+  /**
+   * Spark calls this under the lock of `memory`. On the task's own thread, another operator can ask only between two
+   * rows. Another thread, such as one that feeds Python, must not touch the buffers, so they go with the next row.
+   */
+  override def spill(size: Long, trigger: MemoryConsumer): Long = if (trigger eq this) 0 else {
+    isContested = true
+    val freed = giveBack()
+    if (Thread.currentThread eq owner) flushAll() else mustFlush = true
+    freed
+  }
+
+  private def giveBack(): Long = memory.synchronized {
+    val used = getUsed
+    if (used > 0) freeMemory(used)
+    used
+  }
 
   private def put(row: UnsafeRow, into: Array[Byte], at: Int): Unit = {
     Platform.putInt(into, Platform.BYTE_ARRAY_OFFSET.toLong + at, row.getSizeInBytes)
@@ -73,8 +98,8 @@ private class RowBuffers(partitions: Int, memory: TaskMemoryManager, send: (Int,
     }
   }
 
-  private def isGranted(bytes: Long): Boolean = bytes <= BytesMax && {
-    if (bytes > FreeBytes + getUsed) acquireMemory(StepBytes)
+  private def isGranted(bytes: Long): Boolean = bytes <= FreeBytes || bytes <= BytesMax && memory.synchronized {
+    if (bytes > FreeBytes + getUsed && !isContested) acquireMemory(StepBytes)
     bytes <= FreeBytes + getUsed
   }
 }

@@ -2,7 +2,7 @@ package org.apache.spark.shuffle.keelring
 
 import java.io.OutputStream
 import java.lang.reflect.Modifier
-import java.util.UUID
+import java.util.{BitSet, UUID}
 
 import scala.annotation.tailrec
 import scala.util.control.NonFatal
@@ -30,7 +30,10 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
   /** Spark's partitioners go by the key alone. Another may draw lots or count its calls, so only the file tells. */
   private val canAskPartitioner = shuffle.partitioner.getClass.getName.startsWith("org.apache.spark.")
 
-  var sum = 0L
+  var sum, rowCount = 0L
+
+  /** The partitions that have rows. */
+  val filled = new BitSet
 
   def needsReadBack: Boolean = hasObjects || !canAskPartitioner
 
@@ -55,13 +58,17 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
     left = if (isBeforeCombine) CombinedLengthMax else LengthMax
     // Equal keys can be placed differently, since an array's `hashCode` is its address.
     val partition = if (canAskPartitioner) shuffle.partitioner.getPartition(key) else 0
-    sum += hashOfRow(key, partition, value, hashOfLive)
+    count(key, partition, value, hashOfLive)
   }
 
   /** Spark never serializes a copy. If that fails, this run counts as unlike any other. */
   def readBack(lengths: Array[Long]): Unit =
     try sumCopies(lengths)
-    catch { case NonFatal(_) | _: StackOverflowError => sum = UUID.randomUUID.getLeastSignificantBits }
+    catch {
+      case NonFatal(_) | _: StackOverflowError =>
+        sum = UUID.randomUUID.getLeastSignificantBits
+        rowCount = sum
+    }
 
   private def sumCopies(lengths: Array[Long]): Unit = {
     val (env, reader, writer) = (SparkEnv.get, shuffle.serializer.newInstance(), shuffle.serializer.newInstance())
@@ -78,16 +85,22 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
       if (isKnown) known else serialized(copy)
     }
     sum = 0
+    rowCount = 0
+    filled.clear()
     isBeforeCombine = false
     for (partition <- lengths.indices if lengths(partition) > 0) {
       val block = ShuffleBlockId(shuffle.shuffleId, map, partition)
       val bytes = files.getBlockData(block, None).createInputStream()
       Utils.tryWithResource(reader.deserializeStream(env.serializerManager.wrapStream(block, bytes))) { rows =>
-        for ((key, value) <- rows.asKeyValueIterator) {
-          sum += hashOfRow(key, partition, value, whole)
-        }
+        for ((key, value) <- rows.asKeyValueIterator) count(key, partition, value, whole)
       }
     }
+  }
+
+  private def count(key: Any, partition: Int, value: Any, hashOf: Any => Long): Unit = {
+    sum += hashOfRow(key, partition, value, hashOf)
+    rowCount += 1
+    filled.set(partition)
   }
 
   private def hashOfRow(key: Any, partition: Int, value: Any, hashOf: Any => Long): Long = value match {

@@ -8,4 +8,8 @@ public class Hold {
     while (Files.exists(Path.of(gate))) Thread.sleep(20);
     return "";
   }
+
+  public static boolean exists(String file) {
+    return Files.exists(Path.of(file));
+  }
 }

@@ -1,15 +1,20 @@
 """Map tasks that run again. The answer must be one that Spark could give with no fault, or an error."""
 
 import contextlib
+import glob
 import json
+import os
 import random
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness import Application, Pool, application, finished_maps
+import pyspark
+from harness import Application, Pool, application, eventually, finished_maps
 from pyspark import RDD, TaskContext
 from row_checks import sql_on, wait_until_used
 from scenario import BRIEF, KEEP_SHUFFLES, say
@@ -164,10 +169,95 @@ def plans() -> None:
         wait_until_used(app)
         # Adaptive execution runs the map tasks as soon as it is asked for an RDD.
         planned = placements(app)
+        # These sources give other rows once this file exists.
+        flag = Path(f"{pool.file}.changed")
+        changed = f"reflect('Hold', 'exists', '{flag}') = 'true'"
+        ids = app.spark.range(0, len(ALL), 1, 2)
+        moved = ids.selectExpr("id", f"if({changed}, id, 0) as key").repartition("key").rdd
+        grown = ids.where(f"id < 6000 or {changed}").repartition(3, "id").limit(7000).rdd
+        flag.touch()
         wipe(app, pool)
-        expect_refusal("planned", planned["random keys"])
-        assert sorted(planned["another order"].collect()) == ALL
-        say("an output from whose sizes a plan was made comes again only with the same rows")
+        expect_refusal("rows in partitions that the plan skips", moved)
+        expect_refusal("more rows than a limit that the plan has dropped", grown)
+        for name in "random keys", "another order":
+            assert sorted(planned[name].collect()) == ALL, name
+        say("an output comes again under a plan only with as many rows, in the same partitions")
+
+
+def rolled_back(app: Application, fault: Callable[[], None]) -> Iterator[tuple[str, list[int]]]:
+    """A random shuffle is lost when a map task of the next stage has read its share of it."""
+
+    def hold(rows: Iterator[int]) -> Iterator[tuple[int, int]]:
+        yield from ((id, 0) for id in rows)
+        while TaskContext.get().partitionId() == 0 and Path(gate).exists():
+            Path(f"{gate}-0").touch()
+            time.sleep(0.1)
+
+    app.may_lose_outputs = True
+    for is_adaptive in "false", "true":
+        app.spark.conf.set("spark.sql.adaptive.enabled", is_adaptive)
+        with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as threads:
+            gate = f"{folder}/gate"
+            held = placements(app)["random keys"].mapPartitions(hold).partitionBy(2).keys()
+            Path(gate).touch()
+            job = threads.submit(held.collect)
+            try:
+                eventually(Path(f"{gate}-0").exists, "the first reader has its rows")
+                fault()
+            finally:
+                Path(gate).unlink()
+            yield f"a running stage, adaptive: {is_adaptive}", sorted(job.result())
+
+
+def rollbacks() -> None:
+    def delete_files() -> None:
+        for name in glob.glob(f"{os.environ['SPARK_LOCAL_DIRS']}/blockmgr-*/*/shuffle_*"):
+            os.remove(name)
+
+    def check(app: Application, fault: Callable[[], None]) -> None:
+        for name, found in rolled_back(app, fault):
+            assert found == ALL, f"{name}: {len(set(found))} ids in {len(found)} rows"
+
+    def chain() -> tuple[RDD, RDD]:
+        """Two more shuffles follow the random one. Their first partitions come of its first."""
+        first = placements(app)["random keys"].mapPartitionsWithIndex(
+            lambda number, ids: ((number, id) for id in ids)
+        )
+        second = first.partitionBy(3, int).map(lambda pair: pair)
+        return second.values(), second.partitionBy(3, int).values()
+
+    def lose_last_maps() -> None:
+        """Of the three newest shuffles, only the last map task's output is lost."""
+        for shuffle in app.shuffles()[-3:]:
+            outputs = app.tracker.shuffleStatuses().apply(shuffle).mapStatuses()
+            last = len(outputs) - 1
+            app.tracker.unregisterMapOutput(shuffle, last, outputs[last].location())
+
+    if pyspark.__version__.split(".")[:2] >= ["4", "3"]:
+        with application("local[1,4]", BRIEF) as app:
+            check(app, delete_files)
+        say("plain Spark rolls back a map stage that has read a lost random shuffle")
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1,4]", KEEP_SHUFFLES) as app:
+        pool.start()
+        wait_until_used(app)
+        check(app, lambda: pool.replace(0))
+        say("with the pool, that stage runs again too, also under an adaptive plan")
+
+        app.spark.conf.set("spark.sql.adaptive.enabled", "false")
+        wait_until_used(app)
+        _, third = chain()
+        fail_to_read(third)
+        lose_last_maps()
+        found = third.collect()
+        assert sorted(found) == ALL, f"{len(set(found))} ids in {len(found)} rows"
+        say("so do finished stages, and those after them, although their outputs still exist")
+
+        second, third = chain()
+        fail_to_read(third)
+        app.sc.runJob(second, list, [0])
+        lose_last_maps()
+        expect_refusal("a later shuffle has been used", third)
+        say("nothing is rolled back once a result has come of it")
 
 
 def stragglers() -> None:
@@ -266,4 +356,4 @@ def differential() -> None:
         say(f"with {codec}, {len(right)} answers around a lost server are plain Spark's")
 
 
-SCENARIOS = [reruns, digests, plans, stragglers, caches, differential]
+SCENARIOS = [reruns, digests, plans, rollbacks, stragglers, caches, differential]

@@ -49,10 +49,8 @@ STRICT = {
 @contextlib.contextmanager
 def sql_on(pool: Pool, master: str, settings: Settings) -> Iterator[Application]:
     with tempfile.TemporaryDirectory() as classes:
-        sources = [
-            Path(__file__).with_name(name)
-            for name in ("Hold.java", "First.java", "Deep.java", "Objects.java", "Pairs.java")
-        ]
+        names = "Hold", "Hog", "First", "Deep", "Objects", "Pairs"
+        sources = [Path(__file__).with_name(f"{name}.java") for name in names]
         jars = f"{pyspark.__path__[0]}/jars/*"
         subprocess.run(["javac", "-proc:none", "-cp", jars, "-d", classes, *sources], check=True)
         ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
