@@ -37,3 +37,6 @@ We first changed only the dialer, and had missed that channels make their own so
 ## Tests
 
 `scripts/spark check neighbours noexec`, `dask_tests/test_plain_jobs.py`, `test_a_digest_takes_every_layout_and_value`, and `testing/known-issues/case firewall_forgets_idle_connections`.
+
+Each failed on the earlier code. In single runs afterwards, the workers of the job with 40,000 labels peaked at 253 MiB, a turn of the loop that had waited for hosts took 0.2 to 0.4 s, and each call behind the firewall took at most 0.1 s.
+Spark 3.5.1 passed `rollbacks`, `neighbours`, `noexec`, `plans`, `reruns`, `rows` and `caches`. For 3.5.2, whose resolver first took a third argument, the jar was only built.
