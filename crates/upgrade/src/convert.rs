@@ -5,13 +5,15 @@ use std::time::Duration;
 use keelring_protocol::base::timing::DEFAULT_LEASE;
 use keelring_protocol::council::WardenList;
 use keelring_protocol::layout::{
-    self, Copies, Frame, Geometry, GroupId, GroupState, Header, Label, ShareWord, Slot, SlotState,
-    Stamp,
+    self, ClientId, Copies, Frame, Geometry, GroupId, GroupState, Header, Label, ServerState,
+    ShareWord, Slot, SlotState, Stamp,
 };
-use keelring_protocol::map::Map;
+use keelring_protocol::map::groups::{Exposure, ImportedGroup, ImportedGroups};
+use keelring_protocol::map::import::{Import, ImportedMap, ImportedServer};
+use keelring_protocol::map::{FormatRecord, Limit, Map, RegionRun, Revision};
 use keelring_protocol::planted;
 
-use crate::old::description::Description;
+use crate::old::description::{self, Description};
 use crate::old::region::Areas;
 use crate::old::{self, guests, log_3, table, types};
 
@@ -118,7 +120,7 @@ pub(crate) fn header(old: &old::header::Header, chosen: types::Geometry) -> Head
     Header {
         pool: old.pool.clone(),
         pool_id,
-        founding,
+        history: founding,
         server,
         format_id,
         revision,
@@ -198,9 +200,100 @@ pub(crate) fn old_shelves(map: &Map) -> types::Shelves {
     shelves.collect()
 }
 
-pub(crate) fn map(old: &log_3::Map) -> Map {
-    todo!()
+fn shelf(old: &types::Shelf) -> layout::Shelf {
+    layout::Shelf {
+        index: old.index.iter().copied().map(index_copy).collect(),
+        buckets: old.buckets,
+        is_moving: old.is_moving,
+        has_strays: old.has_strays,
+        stray_kinds: old.stray_kinds.iter().copied().map(copies).collect(),
+        doubted: old
+            .doubted
+            .iter()
+            .map(|&(group, kind)| (GroupId(group.0), copies(kind)))
+            .collect(),
+    }
 }
-pub(crate) fn first_map(old: &Description, wardens: &WardenList) -> Map {
-    todo!()
+
+fn bygones(old: &types::Bygones) -> layout::Bygones {
+    old.iter().map(|(group, &has_ended)| (GroupId(group.0), has_ended)).collect()
 }
+
+fn server(old: &log_3::servers::Entry) -> ImportedServer {
+    let format =
+        old.format.clone().map(|log_3::FormatRecord { revision, id, place, pages, earlier }| {
+            FormatRecord { revision: Revision(revision.0), id, place, pages, earlier }
+        });
+    ImportedServer {
+        address: old.address.clone(),
+        rack: old.rack.clone(),
+        added: Revision(old.added.0),
+        revised: Revision(old.revised.0),
+        state: match old.state {
+            types::ServerState::Active => ServerState::Active,
+            types::ServerState::Draining => ServerState::Draining,
+            types::ServerState::Removed => ServerState::Removed,
+        },
+        format,
+        earlier_machines: old.earlier_machines.clone(),
+    }
+}
+
+pub(crate) fn map(old: &log_3::Map, wardens: &WardenList) -> Map {
+    let limit = |old: &log_3::rules::Limit| match *old {
+        log_3::rules::Limit::Pages(pages) => Limit::Pages(pages),
+        log_3::rules::Limit::Unlimited => Limit::Unlimited,
+    };
+    let superseded =
+        old.superseded.iter().map(|it| RegionRun { format_id: it.format_id, run: it.run });
+    Map::from(ImportedMap {
+        history: old.founding,
+        pool_id: old.pool_id,
+        revision: Revision(old.revision.0),
+        servers: old.servers.iter().map(|(&number, it)| (number, server(it))).collect(),
+        reserved: old.reserved.clone(),
+        limits: old.limits.0.iter().map(|(pattern, it)| (pattern.clone(), limit(it))).collect(),
+        teams: old
+            .teams
+            .0
+            .iter()
+            .map(|(pattern, it)| (pattern.clone(), (it.limit, it.used)))
+            .collect(),
+        evictions: (
+            old.evictions.clients().map(|it| ClientId(it.0)).collect(),
+            old.evictions.forgotten,
+        ),
+        shelves: old.shelves.iter().map(|(&home, it)| (home, shelf(it))).collect(),
+        silent: old.silent.clone(),
+        bygones: bygones(&old.bygones),
+        key_reload: Revision(old.key_reload.0),
+        superseded: superseded.collect(),
+        wardens: wardens.clone(),
+    })
+}
+
+fn group(old: description::Group) -> ImportedGroup {
+    let description::Group { has_name, shares, lost_on, .. } = old;
+    let log_3::groups::Exposure { singles, pairs, covered, lost, may_share_racks } = old.exposure;
+    let exposure = Exposure { singles, pairs, covered, lost, may_share_racks };
+    ImportedGroup { label: label(old.label), has_name, shares, lost_on, exposure }
+}
+
+pub(crate) fn import(old: &Description, wardens: &WardenList) -> Import {
+    let groups = ImportedGroups {
+        living: old.groups.iter().map(|(id, it)| (GroupId(id.0), group(it.clone()))).collect(),
+        ended: old
+            .ended
+            .iter()
+            .map(|&(server, place, id)| (server, place, GroupId(id.0)))
+            .collect(),
+        bygones: bygones(&old.bygones),
+        forgotten_loss: old.forgotten_loss.clone(),
+        serial: old.serial,
+    };
+    let geometries = old.geometries.iter().map(|(&server, &it)| (server, geometry(it))).collect();
+    Import { map: map(&old.map, wardens), geometries, groups }
+}
+
+#[cfg(test)]
+mod tests;

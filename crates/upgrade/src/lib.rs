@@ -92,7 +92,9 @@ pub async fn upgrade(
 ) -> Result<Upgraded, ChangeError> {
     let mut done = Upgraded::default();
     let mut survey = Survey::take(operator, &options.lost, &[]).await?;
-    if !survey.has_done() {
+    if survey.members.iter().all(|it| matches!(it.stage, Stage::Done(_))) {
+        return Ok(done);
+    } else if !survey.has_done() {
         wardens::expect_a_leader(operator, &options.wardens).await?;
     }
     if survey.decided().is_some() && !planted!("upgrade-plans-twice") {
@@ -111,9 +113,12 @@ pub async fn upgrade(
     if survey.decided().is_some() && !planted!("upgrade-plans-twice") {
         return Err(ChangeError::Refused("another upgrade is running; run this again".into()));
     }
+    wardens::expect_no_use(operator, &survey).await?;
     let mut plans = planning::plans(&mut survey, options).await?;
-    let jobs =
-        survey.members.iter().filter_map(|it| Some(Job::new(it, plans.remove(&it.number())?)));
+    let jobs = survey
+        .members
+        .iter()
+        .filter_map(|it| Some(Job::new(it, plans.remove(&it.number())?, &survey.map)));
     let jobs = Vec::from_iter(jobs);
     if let Some(job) = jobs.iter().find(|it| !it.has_room()) {
         return Err(job.member.refusal(
@@ -139,7 +144,7 @@ async fn stored_jobs(survey: &Survey) -> Result<Vec<Job<'_>>, ChangeError> {
         .members
         .iter()
         .zip(jobs.await?)
-        .filter_map(|(member, plan)| Some(Job::new(member, plan?)))
+        .filter_map(|(member, plan)| Some(Job::new(member, plan?, &survey.map)))
         .collect())
 }
 
@@ -153,8 +158,7 @@ async fn finish(
 ) -> Result<(), ChangeError> {
     // No server is published before the wardens have the pool.
     let pool = jobs.first().and_then(|it| it.plan.pool.as_ref()).filter(|_| !survey.has_done());
-    let map =
-        pool.map_or_else(|| survey.map.clone(), |it| convert::first_map(it, &options.wardens));
+    let map = pool.map_or_else(|| survey.map.clone(), |it| convert::map(&it.map, &options.wardens));
     on_each(jobs, AT_ONCE, async |it| it.rebuild(&map).await).await?;
     if let Some(pool) = pool {
         wardens::hand_over(operator, pool, &options.wardens).await?;
@@ -166,6 +170,7 @@ async fn finish(
         done.has_untold_loss = pool.forgotten_loss.is_some();
     }
     on_each(jobs, usize::MAX, async |it| it.publish().await).await?;
+    wardens::greet(operator, jobs.iter().map(|it| it.member.number())).await;
     done.servers.extend(jobs.iter().map(|it| it.member.number()));
     done.absent =
         map.members().filter(|it| options.lost.contains(it) && !jobs.is_empty()).collect();

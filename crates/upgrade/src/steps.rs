@@ -48,13 +48,11 @@ pub(crate) struct Job<'a> {
 }
 
 impl<'a> Job<'a> {
-    pub fn new(member: &'a Member, plan: Plan) -> Job<'a> {
-        Job {
-            member,
-            header: convert::header(&plan.header, plan.geometry),
-            plan,
-            word: member.word.into(),
-        }
+    /// Old wardens could take over a region of another history. Today each header names that of the `map`.
+    pub fn new(member: &'a Member, plan: Plan, map: &Map) -> Job<'a> {
+        let header =
+            Header { history: map.history, ..convert::header(&plan.header, plan.geometry) };
+        Job { member, header, plan, word: member.word.into() }
     }
 
     /// Where the plan lies. The new ledgers begin no later than the old, and a format leaves their bytes alone.

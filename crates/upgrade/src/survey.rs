@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use keelring_protocol::admin::census::members;
 use keelring_protocol::admin::format::RegionSurvey;
 use keelring_protocol::admin::{ChangeError, Operator};
+use keelring_protocol::council::WardenList;
 use keelring_protocol::layout::{FormatWord, Header};
 use keelring_protocol::map::{self, Map};
 use keelring_protocol::{Fault, Server, Unusable};
@@ -243,8 +244,8 @@ fn newest_map(found: &[&Member], past: &Past) -> Map {
     }
     match planned {
         _ if done != Map::default() => done,
-        Some(pool) => convert::map(&pool.map),
-        None => convert::map(&past.newest_map()),
+        Some(pool) => convert::map(&pool.map, &WardenList::default()),
+        None => convert::map(&past.newest_map(), &WardenList::default()),
     }
 }
 

@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::admin::{ChangeError, Operator};
 use keelring_protocol::council::{Reach, Request, WardenList, decode, encode, within};
+use keelring_protocol::map::import::OTHER_RELEASE;
+use keelring_protocol::{map, planted};
+use serde::de::DeserializeOwned;
 
+use crate::convert;
 use crate::old::description::Description;
+use crate::survey::Survey;
 
 /// How long wardens that have just started may take to elect a leader, and how long one may take to read its disk.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -52,11 +58,49 @@ pub(crate) async fn expect_a_leader(
     Ok(())
 }
 
+async fn call<T: DeserializeOwned>(
+    operator: &Operator<'_>,
+    request: &map::Request,
+) -> Result<T, ChangeError> {
+    let reply = decode(&operator.wardens.call(&encode(request)).await?);
+    reply.ok_or_else(|| ChangeError::Refused(OTHER_RELEASE.into()))
+}
+
+/// Fails if the wardens have used a server that is old now. Its region is then a copy from before the upgrade.
+pub(crate) async fn expect_no_use(
+    operator: &Operator<'_>,
+    survey: &Survey,
+) -> Result<(), ChangeError> {
+    if !survey.has_done() && operator.decided().await?.has_servers() {
+        return Err(ChangeError::Refused(
+            "the wardens have a pool already. If it is this one, start the nodes on the regions that were upgraded. \
+             Otherwise start the wardens on other directories"
+                .into(),
+        ));
+    }
+    for member in survey.members.iter().filter(|it| survey.has_done() && it.old().is_some()) {
+        if call(operator, &map::Request::HasMet(member.number())).await?
+            && !planted!("upgrade-takes-an-old-copy")
+        {
+            return Err(member.refusal(
+                "was upgraded before, so this is an old copy of its region; correct the node's --region, or format the server with --force",
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Upgrade 4. A crash leaves wardens that have all of the pool or nothing, and the next run does this again.
 pub(crate) async fn hand_over(
     operator: &Operator<'_>,
     pool: &Description,
     list: &WardenList,
 ) -> Result<(), ChangeError> {
-    todo!()
+    convert::import(pool, list).send(operator.wardens).await?.map_err(ChangeError::Refused)
+}
+
+/// Has the leader take these servers into use at once. It would otherwise do so within a second.
+pub(crate) async fn greet(operator: &Operator<'_>, servers: impl Iterator<Item = usize>) {
+    join_all(servers.map(async |server| call::<()>(operator, &map::Request::Greet(server)).await))
+        .await;
 }

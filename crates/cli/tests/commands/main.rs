@@ -28,6 +28,7 @@ mod stand_ins;
 mod strays;
 mod unread_logs;
 mod unvouched;
+mod upgrade;
 mod wardens;
 mod watching;
 

@@ -25,12 +25,11 @@ impl Leader {
         }
         let due = self.last_decision();
         let look = || {
-            let mut remains = Vec::new();
-            for id in [closing.group, closing.group.ghost()] {
-                let has_parts =
-                    |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
-                self.read_groups(|it| remains.extend(it.remains_of(id).filter(has_parts)));
-            }
+            let id = closing.group;
+            let has_parts =
+                |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
+            let mut remains =
+                self.read_groups(|it| Vec::from_iter(it.remains_of(id).filter(has_parts)));
             remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
             self.read_groups(|groups| {
                 // The map may have had no room for them.

@@ -8,6 +8,7 @@ mod cold_start;
 mod evictions;
 mod forgotten;
 mod groups;
+mod import;
 mod log;
 mod marks;
 mod mover;
@@ -61,6 +62,7 @@ pub struct Leader {
     /// The last eviction for which this leader has fenced each server.
     fenced: RefCell<BTreeMap<usize, ClientId>>,
     recoveries: Rc<Turns>,
+    pieces: RefCell<import::Pieces>,
     /// When this leader found the log current, and until then, why it does not.
     current_since: Cell<Instant>,
     obstacle: RefCell<Option<String>>,
@@ -103,6 +105,7 @@ impl Leader {
             told,
             warnings,
             recoveries: Turns::new(1),
+            pieces: RefCell::default(),
             formats: Turns::new(FORMATS_AT_ONCE),
             evictions: Turns::new(1),
             fenced: RefCell::default(),
@@ -197,6 +200,8 @@ impl Office for Leader {
             let outcome = match decode(request) {
                 Some(Request::Troubles) => return Ok(encode(&self.troubles()?)),
                 Some(Request::Recover(lost)) => return Ok(encode(&self.recover(lost).await?)),
+                Some(Request::Import(piece)) => return Ok(encode(&self.import(piece).await?)),
+                Some(Request::HasMet(server)) => return Ok(encode(&self.has_met(server).await?)),
                 Some(Request::Create(first)) if !self.map().has_servers() => {
                     let (era, history) = (self.era(), 1 + self.around.runtime.random(u64::MAX));
                     self.log.decide(|state| state.create(*first, history, &era)).await.map(Ok)?

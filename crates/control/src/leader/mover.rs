@@ -297,7 +297,7 @@ impl Mover<'_> {
                 return Some(next);
             }
             let holders = leader.read_groups(|it| BTreeSet::from_iter(it.holders(at)));
-            next.doubted.retain(|(id, _)| holders.contains(id) || holders.contains(&id.ghost()));
+            next.doubted.retain(|(id, _)| holders.contains(id));
             Some(next)
         })
         .await?;

@@ -24,8 +24,6 @@ pub struct Standing {
     pub settings_changed: Notify,
     /// The incarnation of the node that last caught up, as last read.
     pub caught_up: Cell<Option<u64>>,
-    /// Whether this session is an upgrade's, which alone may read a region under an upgrade's claim.
-    pub is_upgrader: Cell<bool>,
 }
 
 impl Standing {
@@ -38,7 +36,6 @@ impl Standing {
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
             caught_up: Cell::new(None),
-            is_upgrader: Cell::new(false),
         }
     }
 }
@@ -51,9 +48,7 @@ impl Connection {
         settings_word: u64,
     ) -> Result<(), Unusable> {
         self.standing.format_word.set(FormatWord(format_word));
-        if !(self.standing.is_upgrader.get() && FormatWord(format_word).is_upgrade()) {
-            FormatWord(format_word).admits(self.layout.format_id)?;
-        }
+        FormatWord(format_word).admits(self.layout.format_id)?;
         let settings_word = SettingsWord::from_word(settings_word);
         if self.standing.settings_word.replace(settings_word) != settings_word {
             self.standing.settings_changed.notify();

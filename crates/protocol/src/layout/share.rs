@@ -24,12 +24,6 @@ pub struct GroupId(pub u64);
 impl GroupId {
     #[doc(hidden)]
     pub const MASK: u64 = (1 << 48) - 1;
-
-    /// The id under which version 2 of the wardens' log freed single shares of a living group. A pool that was
-    /// upgraded meanwhile still has such a share. The ghost's ghost is the group.
-    pub fn ghost(self) -> GroupId {
-        GroupId(self.0 ^ Self::MASK)
-    }
 }
 
 /// The groups to which their names never lead again, and whether each has ended.

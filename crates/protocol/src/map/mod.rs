@@ -11,6 +11,8 @@ mod changes;
 mod codec;
 mod command;
 pub mod groups;
+#[doc(hidden)]
+pub mod import;
 mod lineage;
 mod region_run;
 mod request;
@@ -27,7 +29,7 @@ mod view;
 pub use command::{Command, Order};
 pub use region_run::RegionRun;
 #[doc(hidden)]
-pub use request::Reply;
+pub use request::{ImportPiece, ImportReply, Reply};
 pub use request::Request;
 pub use request::Troubles;
 pub use rows::{Batch, RowChange};

@@ -32,6 +32,10 @@ pub enum Request {
     Greet(usize),
     /// Rebuilds the log if that is needed, and gives up these servers. Gets the [`Troubles`] that remain, or a refusal.
     Recover(Vec<usize>),
+    /// Hands over an upgraded pool, and gets an [`ImportReply`].
+    Import(ImportPiece),
+    /// Asks whether any leader has used a server's region.
+    HasMet(usize),
 }
 
 /// What the wardens' leader needs an operator for.
@@ -45,3 +49,17 @@ pub struct Troubles {
 
 /// The map, or why a command was refused.
 pub type Reply = Result<Map, String>;
+
+/// A piece of an encoded [`Import`](super::import::Import), which may be longer than a request.
+#[derive(Serialize, Deserialize)]
+pub struct ImportPiece {
+    /// The length and the checksum of the whole.
+    pub whole: (u64, u32),
+    /// Where in the whole this piece lies.
+    pub offset: u64,
+    /// The piece.
+    pub bytes: Vec<u8>,
+}
+
+/// The offset of the piece that the leader wants next, or `None` once its log has the pool, or a refusal.
+pub type ImportReply = Result<Option<u64>, String>;

@@ -110,7 +110,7 @@ fn storm(seed: u64, traced: bool, is_upgraded: bool) -> Outcome {
     scenarios
         .iter_mut()
         .filter(|_| is_upgraded)
-        .for_each(|it| it.geometry = it.geometry.upgraded(true));
+        .for_each(|it| it.geometry = keelring_upgrade::upgraded_geometry(it.geometry, true));
     storms::run_beside(scenarios, &rng, traced, async |pool: &[Rc<World>], length| {
         pool.iter().for_each(widen);
         parcels::harass(pool, length).await;

@@ -47,7 +47,7 @@ fn expect_everything(pool: &Pool) {
 }
 
 /// Finishes the drain, and frees everything.
-pub fn check_and_empty(nodes: &mut Launcher<Node>) {
+pub fn check_and_empty(nodes: &mut Launcher<Node>, pool: &Pool) {
     let file = nodes.pool_file();
     // The wardens finish the free, and free the copies of the round that was cut.
     let parcels = parcels(FOLDER);
@@ -56,18 +56,18 @@ pub fn check_and_empty(nodes: &mut Launcher<Node>) {
     let sealed =
         live().map(|it| copies(&it.group) * it.len.div_ceil(PAGE_SIZE) as u64).sum::<u64>();
     let in_groups = || {
-        let groups = admin::groups(&nodes.pool).ok()?.into_iter();
+        let groups = admin::groups(pool).ok()?.into_iter();
         let shares = groups.filter(|it| it.label.name != INDEXES).flat_map(|it| it.shares);
         Some(shares.map(|it| it.1).sum::<u64>())
     };
     eventually(|| in_groups().filter(|&pages| pages == sealed));
-    expect_everything(&nodes.pool);
+    expect_everything(pool);
 
-    let map = admin::decided_settings(&nodes.pool).unwrap();
+    let map = admin::decided_settings(pool).unwrap();
     assert_eq!(map.server_state(2), ServerState::Draining);
     succeeds(&file, "server remove 2 --wait-s 60");
     nodes.stop(2);
-    let pool = admin::configuration(&nodes.pool).unwrap().pool;
+    let pool = admin::configuration(pool).unwrap().pool;
     expect_everything(&pool);
 
     let client = connect(&pool);
@@ -84,7 +84,8 @@ pub fn check_and_empty(nodes: &mut Launcher<Node>) {
 fn a_pool_of_format_12_opens_whole_with_its_wardens_logs() {
     let mut nodes = nodes_with_logs(FOLDER);
     let _warden = upgrade(&nodes, "");
-    check_and_empty(&mut nodes);
+    let pool = nodes.pool.clone();
+    check_and_empty(&mut nodes, &pool);
 }
 
 #[test]

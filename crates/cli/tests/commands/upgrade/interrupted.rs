@@ -8,10 +8,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_conformance::run;
+use keelring_protocol::admin::format::RegionSurvey;
 use keelring_protocol::admin::{ChangeError, Format, Operator, Wardens, audit};
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::council::{Unanswered, WardenList};
+use keelring_protocol::council::{Unanswered, WardenList, decode, encode};
 use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD};
+use keelring_protocol::map::{Era, Map, Reply, Request, State};
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_upgrade::{Log, Options, Upgraded, upgrade, upgraded_geometry};
 use keelring_verbs::{
@@ -25,10 +27,6 @@ use super::{format_11, format_12, repairs};
 /// Where the regions of format 7 have the words of their ring and table.
 const SLOT_WORDS: usize = 4096 + 384 * 32;
 
-#[derive(Clone, Default, PartialEq)]
-struct Ledger(BTreeSet<Vec<u8>>);
-impl Ledger { fn answer(&mut self, r: &[u8]) -> Vec<u8> { self.0.insert(r.into()); vec![] } }
-
 /// Some regions, and the faults that await an upgrade of them.
 #[derive(Clone, Default)]
 struct World {
@@ -38,7 +36,7 @@ struct World {
     /// The whole regions as they were, for their pages, which no verb may change.
     pages: Rc<[Vec<u8>]>,
     logs: Rc<RefCell<Vec<Log>>>,
-    wardens: RefCell<Ledger>,
+    wardens: RefCell<State>,
     /// So many more changes are made. The next is cut, and if it is a WRITE, it tears.
     changes_left: Cell<usize>,
     is_cut: Cell<bool>,
@@ -164,10 +162,21 @@ impl Wardens for World {
         Box::pin(ready(true))
     }
 
-    /// The cut loses either the request or the reply.
+    /// A cut loses either an import or its reply.
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
-        let reply = self.count_a_change().then(|| self.wardens.borrow_mut().answer(request));
-        Box::pin(ready(reply.filter(|_| self.count_a_change()).ok_or(Unanswered::NoWarden)))
+        let (mut state, era) =
+            (self.wardens.borrow_mut(), Era { id: 7, number: 1, wardens: WardenList::default() });
+        let reply = match decode(request).unwrap() {
+            Request::Read => Some(encode(&Reply::Ok(state.map().clone()))),
+            Request::Import(piece) => self
+                .count_a_change()
+                .then(|| {
+                    encode(&state.import(decode(&piece.bytes).unwrap(), &era).map(|()| None::<u64>))
+                })
+                .filter(|_| self.count_a_change()),
+            _ => None,
+        };
+        Box::pin(ready(reply.ok_or(Unanswered::NoWarden)))
     }
 }
 
@@ -175,17 +184,26 @@ impl World {
     fn of(folder: &str) -> Rc<World> {
         let (pages, mut logs) = (regions(folder), Vec::new());
         let is_of_12 = pages[0][8] == 12;
-        let sizes = Geometry { seats: 32 + u32::from(is_of_12), ..Geometry::new(4096).with_batch(64) };
+        let sizes =
+            Geometry { seats: 32 + u32::from(is_of_12), ..Geometry::new(4096).with_batch(64) };
         let layout = Layout::new(upgraded_geometry(sizes, is_of_12), 0);
         if folder != old_pool::FOLDER {
             let dir = tempfile::tempdir().unwrap();
             unpack_logs(folder, &dir.path().join("old"));
-            let files = Command::new("find").arg(dir.path()).args(["-name", "*.redb"]).output().unwrap();
+            let files =
+                Command::new("find").arg(dir.path()).args(["-name", "*.redb"]).output().unwrap();
             let files = String::from_utf8(files.stdout).unwrap();
             logs.extend(files.lines().map(|it| Log::read(&std::fs::read(it).unwrap()).unwrap()));
         }
-        let regions = RefCell::new(pages.iter().map(|it| it[..layout.page(0) as usize].to_vec()).collect());
-        Rc::new(World { regions, layout: Some(layout), pages: pages.into(), logs: Rc::new(logs.into()), ..World::default() })
+        let regions =
+            RefCell::new(pages.iter().map(|it| it[..layout.page(0) as usize].to_vec()).collect());
+        Rc::new(World {
+            regions,
+            layout: Some(layout),
+            pages: pages.into(),
+            logs: Rc::new(logs.into()),
+            ..World::default()
+        })
     }
 
     fn old() -> Rc<World> {
@@ -246,21 +264,23 @@ impl World {
     fn operate<T>(self: &Rc<World>, changes: usize, task: impl AsyncFnOnce(&Operator) -> T) -> T {
         self.changes_left.set(changes);
         let (file, added, dial) = (&["first:1".into()], &[].into(), &|at, _: &str| self.server(at));
-        let operator = Operator { file, added, dial, wardens: &**self, runtime: &**self, clock: 0 };
+        let operator = Operator { file, added, dial, wardens: &**self, runtime: &**self };
         let outcome = run(task(&operator));
         self.is_cut.set(false);
         outcome
     }
 
     fn upgrade(self: &Rc<World>, changes: usize) -> Result<Upgraded, ChangeError> {
-        let options = Options { wardens: WardenList::new(["warden:1".into()]), ..Options::default() };
+        let options =
+            Options { wardens: WardenList::new(["warden:1".into()]), ..Options::default() };
         let logs = async || self.logs.borrow().clone();
         self.operate(changes, async |operator| upgrade(operator, &options, logs).await)
     }
 
     /// The state of each slot in a region of format 7, from 0 for empty to 3 for taking.
     fn old_slots(&self, server: usize) -> Vec<u8> {
-        let words = &self.regions.borrow()[server][SLOT_WORDS..][..8 * self.layout().all_slots() as usize];
+        let words =
+            &self.regions.borrow()[server][SLOT_WORDS..][..8 * self.layout().all_slots() as usize];
         words.chunks(8).map(|word| word[3] >> 6).collect()
     }
 }
@@ -281,10 +301,10 @@ fn cut_everywhere(old: &World) -> Upgraded {
         for server in 0..4 {
             let format = Format { geometry: old.layout().geometry, shuffle: None, force: false };
             let node = world.server(server);
-            assert!(
-                run(keelring_protocol::admin::format_alone(&node, &format)).is_err()
-                    && !world.is_cut.get()
-            );
+            let checking = async {
+                RegionSurvey::of(&node).await?.check(&node, &format, &Map::default()).await
+            };
+            assert!(run(checking).is_err(), "{cut}: a format would destroy server {server}");
             match run(node.open()) {
                 Ok(_) => {
                     assert!(world.regions.borrow()[server] == whole.regions.borrow()[server]);
@@ -305,8 +325,10 @@ fn cut_everywhere(old: &World) -> Upgraded {
 #[test]
 fn an_upgrade_can_be_cut_at_any_verb_and_run_again() {
     let old = World::old();
-    let claims = (0..4).flat_map(|server| (0..).zip(old.old_slots(server))).filter(|it| it.1 % 2 == 1);
-    let kinds = BTreeSet::from_iter(claims.map(|(slot, state)| (slot < old.layout().slots(), state)));
+    let claims =
+        (0..4).flat_map(|server| (0..).zip(old.old_slots(server))).filter(|it| it.1 % 2 == 1);
+    let kinds =
+        BTreeSet::from_iter(claims.map(|(slot, state)| (slot < old.layout().slots(), state)));
     assert_eq!(kinds.len(), 4, "the pool was stopped in takes, gives, seals and frees");
     assert_eq!(cut_everywhere(&old).partly_lost, ["scarred".into()].into());
 }
@@ -353,7 +375,9 @@ fn until_a_server_is_published_the_regions_alone_can_give_wiped_wardens_the_pool
     whole.upgrade(usize::MAX).unwrap();
     // Each server is published by three CASes.
     let (changes, world) = (usize::MAX - whole.changes_left.get(), old);
-    assert!(world.upgrade(changes - 4 * 3).is_err() && world.wardens.take() == *whole.wardens.borrow());
+    assert!(
+        world.upgrade(changes - 4 * 3).is_err() && world.wardens.take() == *whole.wardens.borrow()
+    );
     world.logs.take();
     world.upgrade(usize::MAX).unwrap();
     assert!(world.regions == whole.regions && world.wardens == whole.wardens);
@@ -385,7 +409,9 @@ fn a_run_that_is_overtaken_at_any_point_changes_nothing_under_the_new_holders() 
 #[test]
 fn a_late_cas_of_an_earlier_run_leaves_a_finished_upgrade_finished() {
     let mut tried = 0;
-    for (old, cut) in World::of_each_format().iter().flat_map(|it| (0..16).map(move |cut| (it, cut))) {
+    for (old, cut) in
+        World::of_each_format().iter().flat_map(|it| (0..16).map(move |cut| (it, cut)))
+    {
         let world = Rc::new(World::clone(old));
         assert!(world.upgrade(cut).is_err());
         let Some((server, address, expect, swap)) = world.cut_cas.get() else { continue };

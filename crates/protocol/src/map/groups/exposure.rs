@@ -14,15 +14,16 @@ use crate::planted;
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
-    singles: BTreeSet<usize>,
+    /// The servers on which it may have parts with one copy.
+    pub singles: BTreeSet<usize>,
     #[doc(hidden)]
     pub pairs: BTreeSet<usize>,
     /// The silent servers whose copies of pairs have all been replaced.
     pub covered: BTreeSet<usize>,
     /// The lost servers of which that is not known yet.
-    lost: BTreeSet<usize>,
+    pub lost: BTreeSet<usize>,
     /// Whether a rack has been declared since the pairs were last checked.
-    pub(super) may_share_racks: bool,
+    pub may_share_racks: bool,
 }
 
 impl Exposure {

@@ -7,7 +7,7 @@
 mod change;
 mod expiry;
 mod exposure;
-
+mod import;
 mod messages;
 mod names;
 mod recovery;
@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use change::Change;
 pub use expiry::{Comebacks, Tick};
 pub use exposure::Exposure;
+#[doc(hidden)]
+pub use import::{ImportedGroup, ImportedGroups};
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 #[doc(hidden)]
 pub use messages::{Attended, Closed, Entered, Records, digest};

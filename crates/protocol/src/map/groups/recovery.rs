@@ -241,12 +241,7 @@ impl Groups {
                 || label.as_ref().is_some_and(says_more)
                 || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
-        let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
-        if holder == Some(ghost) {
-            // The share is about to be marked as the ghost's, or else the wardens have forgotten that it is.
-            return self.get(ghost).is_some();
-        }
-        word.state != GroupState::Free && holder != Some(word.group)
+        word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
     }
 
@@ -259,7 +254,7 @@ impl Groups {
             let has_ended = word.state != GroupState::Live
                 || self.remains_of(id).next().is_some()
                 || self.bygones.get(&id) == Some(&true);
-            if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
+            if word.state != GroupState::Free {
                 if let Some(former) = self.taken.insert((server, place), id).filter(|&it| it != id)
                 {
                     self.ended.remove(&(server, former));

@@ -1,8 +1,9 @@
-//! The three decisions with which an era can begin: a new pool, a log that goes on, and one that is rebuilt.
+//! The decisions with which an era can begin: a new pool, an upgraded one, a log that goes on, and one that is rebuilt.
 
 use super::State;
 use crate::council::WardenList;
 use crate::map::groups::Trust;
+use crate::map::import::Import;
 use crate::map::servers::{FormatRecord, Revision};
 use crate::map::view::Map;
 use crate::planted;
@@ -36,6 +37,24 @@ impl State {
             *self.map = Map { history, ..first };
             self.begin(era, Revision::default());
         }
+    }
+
+    /// Takes over an upgraded pool, unless the log has one. Fails if that is another.
+    pub fn import(
+        &mut self,
+        Import { map, geometries, groups }: Import,
+        era: &Era,
+    ) -> Result<(), String> {
+        if !self.map.has_servers() || planted!("late-import-replaces-the-pool") {
+            *self.map = map;
+            geometries.into_iter().for_each(|(server, it)| _ = self.geometries.insert(server, it));
+            self.groups.import(groups);
+            self.begin(era, Revision::default());
+            self.list_bygones();
+        } else if self.map.is_foreign_to(&map) {
+            return Err("the wardens have another pool; start them on empty directories".into());
+        }
+        Ok(())
     }
 
     /// Goes on with a log of which no server is ahead. The caller has found that safe.

@@ -94,7 +94,10 @@ pub(super) fn perform(
             "disorder" => scenario.disorder = count.into(),
             "old-layout" => {
                 let seats = scenario.geometry.client_seats();
-                scenario.geometry = Geometry { seats, ..scenario.geometry }.upgraded(false);
+                scenario.geometry = keelring_upgrade::upgraded_geometry(
+                    Geometry { seats, ..scenario.geometry },
+                    false,
+                );
             }
             "unheard" => scenario.drops_pleas = true,
             "steady" => is_restless = false,

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::map::groups::INDEXES;
+use keelring_upgrade::{Options, upgraded_geometry};
 
 use super::Stage;
 use crate::actors::operator;
@@ -27,7 +28,7 @@ static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
 });
 
 pub(super) fn geometry() -> Geometry {
-    Geometry { seats: 32, ..Geometry::new(4096).with_batch(64) }.upgraded(false)
+    upgraded_geometry(Geometry { seats: 32, ..Geometry::new(4096).with_batch(64) }, false)
 }
 
 /// Gives the nodes the old regions, and upgrades them. The first run of that is killed at any point.
@@ -41,7 +42,13 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     // Server 4 has left that pool.
     pool[4].is_removed.set(true);
     switch_off(&pool[4]);
-    let start = || operator::start(pool, async |it: &Operator| it.decided().await);
+    let start = || {
+        let options =
+            Options { wardens: pool[0].council.list.borrow().clone(), ..Options::default() };
+        operator::start(pool, async move |it: &Operator| {
+            keelring_upgrade::upgrade(it, &options, async || Vec::new()).await
+        })
+    };
     let first = start();
     pool[0].sleep(pool[0].rng.up_to(ms(10))).await;
     if first.kill().is_none() {

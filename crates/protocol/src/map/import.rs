@@ -1,0 +1,112 @@
+//! A pool of an earlier format, as `keelring upgrade` hands it to wardens whose log has never had a pool.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelring_verbs::Level;
+use serde::{Deserialize, Serialize};
+
+use super::groups::ImportedGroups;
+use super::region_run::RegionRun;
+use super::request::{ImportPiece, ImportReply, Request};
+use super::rules::{Limit, Limits};
+use super::servers::{Entry, FormatRecord, Revision};
+use super::teams::{Team, Teams};
+use super::view::Map;
+use crate::council::{REQUEST_LEN_MAX, Unanswered, WardenList, Wardens, decode, encode};
+use crate::layout::{Bygones, ClientId, Geometry, ServerState, Shelves, checksum};
+
+/// All that the wardens must know of the pool. The upgrade has made the servers agree with it.
+#[derive(Serialize, Deserialize)]
+pub struct Import {
+    pub map: Map,
+    pub geometries: BTreeMap<usize, Geometry>,
+    pub groups: ImportedGroups,
+}
+
+impl Import {
+    /// Hands the pool to the leader, and gives its refusal if there is one.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer. They then have all of the pool, or nothing.
+    pub async fn send(&self, wardens: &dyn Wardens) -> Result<Result<(), String>, Unanswered> {
+        let all = encode(self);
+        let (whole, mut offset) = ((all.len() as u64, checksum([], &all)), 0);
+        loop {
+            let bytes =
+                all.iter().skip(offset as usize).take(REQUEST_LEN_MAX / 2).copied().collect();
+            let reply = wardens
+                .call(&encode(&Request::Import(ImportPiece { whole, offset, bytes })))
+                .await?;
+            match decode::<ImportReply>(&reply).unwrap_or_else(|| Err(OTHER_RELEASE.into())) {
+                Ok(Some(wanted)) => offset = wanted,
+                outcome => return Ok(outcome.map(drop)),
+            }
+        }
+    }
+}
+
+pub const OTHER_RELEASE: &str = "the wardens are of another release than this command";
+
+/// The fields of a [`Map`].
+pub struct ImportedMap {
+    pub history: u64,
+    pub pool_id: u64,
+    pub revision: Revision,
+    pub servers: BTreeMap<usize, ImportedServer>,
+    pub reserved: BTreeMap<usize, String>,
+    pub limits: BTreeMap<String, Limit>,
+    /// Each team's limit, and how much of that it uses.
+    pub teams: BTreeMap<String, (u64, u64)>,
+    /// The evicted clients, oldest first, and how many earlier ones were forgotten.
+    pub evictions: (Vec<ClientId>, u64),
+    pub shelves: Shelves,
+    pub silent: BTreeSet<usize>,
+    pub bygones: Bygones,
+    pub key_reload: Revision,
+    pub superseded: Vec<RegionRun>,
+    pub wardens: WardenList,
+}
+
+/// What the map says about one server number.
+pub struct ImportedServer {
+    pub address: String,
+    pub rack: String,
+    pub added: Revision,
+    pub revised: Revision,
+    pub state: ServerState,
+    pub format: Option<FormatRecord>,
+    pub earlier_machines: Vec<u32>,
+}
+
+impl From<ImportedMap> for Map {
+    fn from(it: ImportedMap) -> Map {
+        let entry = |it| {
+            let ImportedServer { address, rack, added, revised, state, format, earlier_machines } =
+                it;
+            Entry { address, rack, added, revised, state, format, earlier_machines }
+        };
+        let teams =
+            it.teams.into_iter().map(|(pattern, (limit, used))| (pattern, Team { limit, used }));
+        let mut map = Map {
+            history: it.history,
+            pool_id: it.pool_id,
+            revision: it.revision,
+            servers: it.servers.into_iter().map(|(number, it)| (number, entry(it))).collect(),
+            reserved: it.reserved,
+            limits: Limits(it.limits),
+            teams: Teams(teams.collect()),
+            evictions: Default::default(),
+            shelves: it.shelves,
+            silent: it.silent,
+            bygones: it.bygones,
+            key_reload: it.key_reload,
+            superseded: it.superseded,
+            level: Level::NEWEST.0,
+            wardens: it.wardens,
+        };
+        map.evictions.forgotten = it.evictions.1;
+        it.evictions.0.into_iter().for_each(|client| map.evictions.add(client));
+        map
+    }
+}
