@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 
 use keelring_protocol::admin::Operator;
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::map::groups::INDEXES;
 use keelring_upgrade::{Options, upgraded_geometry};
 
 use super::Stage;
-use crate::actors::operator;
+use crate::actors::{operator, wardens};
 use crate::base::executor::{Time, ms};
 use crate::machines::node::word;
 use crate::suites::groups::oracle::{Event, Parcel};
@@ -42,9 +43,11 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     // Server 4 has left that pool.
     pool[4].is_removed.set(true);
     switch_off(&pool[4]);
+    pool[0].council.state.take();
+    wardens::start(&pool[0]);
     let start = || {
         let options =
-            Options { wardens: pool[0].council.list.borrow().clone(), ..Options::default() };
+            Options { wardens: pool[0].council.list.borrow().clone(), lease: Some(LEASE), ..Options::default() };
         operator::start(pool, async move |it: &Operator| {
             keelring_upgrade::upgrade(it, &options, async || Vec::new()).await
         })
