@@ -14,6 +14,7 @@ mod http;
 mod init;
 mod key;
 mod launch;
+mod levels;
 mod limit;
 mod logger;
 mod memnode;

@@ -44,6 +44,7 @@ pub fn run(args: Args) -> Result<()> {
         records.recv_timeout(PATIENCE.saturating_sub(began.elapsed())).unwrap_or_default(),
     );
     view.add_teams(&now.settings);
+    view.upgrade = crate::levels::describe(&now)?;
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {
@@ -78,7 +79,7 @@ fn print(view: &PoolView, most: usize) {
             say(format!("server {server}: its parcel table is {share}% full: {advice}"));
         }
     }
-    view.moves().for_each(say);
+    view.moves().chain(view.upgrade.iter().cloned()).for_each(say);
     if !view.clients.is_empty() {
         let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];
         let rows = view.notable_clients(most).into_iter().map(client_row);

@@ -22,6 +22,10 @@ pub struct Args {
     without_indexes: bool,
 }
 
-pub fn run(_: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let now = args.pool.configuration()?;
+    if crate::levels::can_rise(&now) {
+        return crate::levels::raise(&now);
+    }
     anyhow::bail!("this commit cannot upgrade a pool")
 }

@@ -121,6 +121,7 @@ impl Replica {
             let run = self.run.borrow().clone();
             let reply = match decode(request) {
                 Some(Request::Report) => return encode(&Some(self.report())),
+                Some(Request::Level) => return encode(&Some(keelring_verbs::Level::NEWEST.0)),
                 Some(Request::List(list)) => return encode(&Some(self.hear(list, run).await)),
                 Some(Request::EarlierLog { offset }) => self.file.read_earlier(offset).await.ok(),
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {

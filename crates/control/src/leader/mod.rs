@@ -8,6 +8,7 @@ mod cold_start;
 mod evictions;
 mod forgotten;
 mod groups;
+mod levels;
 mod log;
 mod marks;
 mod mover;
@@ -23,9 +24,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
+use futures_util::StreamExt;
 use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
-use futures_util::StreamExt;
 use keelring_verbs::Pending;
 
 use keelring_protocol::admin::{Operator, Surroundings};

@@ -77,7 +77,10 @@ impl Leader {
         });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
-        let counting = Box::pin(self.keep_counts(&post));
+        let counting = Box::pin(futures_util::future::try_join(
+            self.keep_counts(&post),
+            self.follow_the_level(conn),
+        ));
         try_join4(self.scan(&post), self.collect(&post), self.keep_mark(&post), counting)
             .await
             .map(|(never, ..)| never)

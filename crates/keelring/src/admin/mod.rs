@@ -27,6 +27,7 @@
 
 pub(crate) mod blocking;
 mod configuration;
+mod levels;
 pub(crate) mod warden;
 mod wardens;
 
@@ -51,6 +52,7 @@ pub use configuration::{
     drain_server, evict, format, recover, remove_lost_server, remove_server, remove_stopped_server,
     request_key_reload, run, set_limit, set_rack, set_team_limit, surroundings,
 };
+pub use levels::{Levels, levels, raise_level};
 #[doc(hidden)]
 pub use {
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},

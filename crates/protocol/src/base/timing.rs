@@ -71,7 +71,7 @@ pub const PROMPT_REPLY: Duration = ms(300);
 pub(crate) const GUESS_LAG: Duration = ms(500);
 
 /// How long a session can last after its last renewal that won: a guess may come at the end of the keep-alive.
-pub(crate) const GUESSED_SESSION: Duration =
+pub const GUESSED_SESSION: Duration =
     with_drift(PROMPT_REPLY.saturating_add(KEEP_ALIVE.saturating_mul(2)));
 
 /// A client that has been held up sends a guess, if the token that it last acknowledged is older than this.

@@ -22,6 +22,8 @@ pub struct Standing {
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub settings_changed: Notify,
+    /// The words with the required level and the level in use, as last read.
+    pub level_words: Cell<[u64; 2]>,
     /// The incarnation of the node that last caught up, as last read.
     pub caught_up: Cell<Option<u64>>,
     /// Whether this session is an upgrade's, which alone may read a region under an upgrade's claim.
@@ -37,6 +39,7 @@ impl Standing {
             format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
+            level_words: Cell::default(),
             caught_up: Cell::new(None),
             is_upgrader: Cell::new(false),
         }

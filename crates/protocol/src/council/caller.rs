@@ -118,6 +118,17 @@ impl Caller {
         addresses.into_iter().zip(reports).collect()
     }
 
+    /// The highest level of each warden, unless it is silent.
+    pub async fn levels(&self) -> Vec<(String, Option<keelring_verbs::Level>)> {
+        let (reach, request) = (&*self.reach, encode(&Request::Level));
+        let ask = async |address: String| {
+            let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(&address, &request)).await;
+            let level = reply.and_then(|reply| decode(&reply.ok()?)?);
+            (address, level.map(keelring_verbs::Level))
+        };
+        join_all(self.addresses().await.into_iter().map(ask)).await
+    }
+
     /// The seats that pleas keep, as each warden sees them that answers.
     pub async fn pleaded_seats(&self) -> Vec<PleadedSeat> {
         let (reach, request) = (&*self.reach, encode(&Request::PleadedSeats));

@@ -161,6 +161,8 @@ pub enum Request<'a> {
         /// Where the bytes begin.
         offset: u64,
     },
+    /// Asks for the warden's highest [`Level`](keelring_verbs::Level), as a byte.
+    Level,
 }
 
 /// What a warden says of itself.

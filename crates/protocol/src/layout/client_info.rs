@@ -79,7 +79,7 @@ pub struct LevelWord(pub u64);
 
 impl LevelWord {
     /// The highest level that this build understands.
-    pub const HIGHEST: u8 = 13;
+    pub const HIGHEST: u8 = keelring_verbs::Level::NEWEST.0;
 
     /// The word of a joiner of this build.
     pub fn new(holder: HolderWord) -> LevelWord {

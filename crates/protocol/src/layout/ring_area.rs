@@ -30,7 +30,7 @@ impl Layout {
         self.head(lane) + 8
     }
 
-    /// The address of the wait list's three words. The READ of the lanes' counters ends with them.
+    /// The address of the wait list's three words. The READ of the lanes' counters fetches them too.
     pub fn wait_list(&self) -> u64 {
         self.caught_up() + 8
     }

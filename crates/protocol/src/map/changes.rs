@@ -17,6 +17,12 @@ impl Map {
             Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
             Command::Evict { client } => self.evictions.add(ClientId(client)),
             Command::Wardens(ref list) => _ = self.wardens.advance(list),
+            Command::Level(level) if !keelring_verbs::Level(level).is_supported() => {
+                return Err(format!(
+                    "the wardens' leader lacks level {level}; upgrade the wardens first"
+                ));
+            }
+            Command::Level(level) => self.level = level.max(self.level),
             Command::ReloadKeys => self.key_reload = now,
             Command::Reserve { server, ref address } => {
                 self.expect_vacant(server, address)?;

@@ -74,4 +74,6 @@ pub enum Command {
     Groups(Change),
     /// Publishes the list of wardens.
     Wardens(crate::council::WardenList),
+    /// Raises the pool's level. Its author has seen that every warden, node and seat has that.
+    Level(u8),
 }

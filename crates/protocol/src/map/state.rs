@@ -63,7 +63,7 @@ impl Replicated for State {
         let fits = after == *self.batches || planted!("batch-fits-any-state");
         if fits {
             // The warden's run ends, and it says why. To skip a row would split the wardens.
-            self.put(&rows).expect("the log has a row of a later release; upgrade this warden");
+            self.put(&rows).expect("the log is of a later level; upgrade this warden");
         }
         fits
     }
@@ -116,7 +116,8 @@ impl State {
         rows.iter().try_for_each(|row| match row.table.checked_sub(FIRST_OF_GROUPS) {
             Some(table) => self.groups.put(table.into(), row),
             None => self.tables().get_mut(usize::from(row.table))?.apply(row),
-        })
+        })?;
+        (!self.map.has_servers() || self.map.level().is_supported()).then_some(())
     }
 
     /// What the decisions since the last call have changed.
