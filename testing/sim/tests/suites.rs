@@ -202,8 +202,8 @@ fn reboots_are_mended_by_one_warden_and_nothing_else_is() {
 }
 
 #[test]
-fn foundings_are_told_apart_and_commands_mean_one_machine() {
-    passes("foundings");
+fn histories_are_told_apart_and_commands_mean_one_machine() {
+    passes("histories");
 }
 
 #[test]

@@ -165,7 +165,7 @@ pub(crate) fn start(world: &World) {
     council.leaders.borrow_mut().push(Sitting { term, office, facets });
 }
 
-/// Starts the wardens, and waits until they know every server's format.
+/// Starts the wardens, and waits until their leader has met every server.
 pub(crate) async fn adopt(pool: &[Rc<World>]) {
     start(&pool[0]);
     pool[0].sleep(ms(1_500)).await;
@@ -227,6 +227,11 @@ pub(crate) fn restart_with(world: &Rc<World>, state: State, span: Duration) {
     world.council.era.update(|era| era + 1);
     world.parcels.borrow_mut().cold_start_at = Some(world.now() + span);
     stand_still(world, span + COLD_START_GRACE);
+}
+
+/// The wardens start again at once, on empty disks.
+pub(crate) fn wipe(world: &Rc<World>) {
+    restart_with(world, State::default(), Duration::ZERO);
 }
 
 fn stand_still(world: &World, span: Duration) {

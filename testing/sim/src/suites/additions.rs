@@ -12,6 +12,7 @@ use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::Outcome;
 use crate::actors::operator::{self, address, until_done};
+use crate::actors::wardens;
 use crate::base::executor::{ms, us};
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
@@ -41,6 +42,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             world.node.place.set(1 + world.index as u64);
             restart_blank(world, ms(0));
         }
+        wardens::wipe(&pool[0]);
         for server in 0..OLD {
             format(pool, server).await;
         }

@@ -97,7 +97,7 @@ fn narrow_a_link(world: &Rc<World>, span: Duration) {
     });
 }
 
-/// The node serves a fresh region of another pool, another server or another founding for a while.
+/// The node serves a fresh region of another pool, another server or another history for a while.
 fn serve_a_stray_region(world: &Rc<World>, span: Duration) {
     let node = &world.node;
     // A second mistake could add up to more than a client waits for.

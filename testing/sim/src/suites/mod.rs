@@ -16,12 +16,12 @@ mod deep_rings;
 mod errands;
 mod fleets;
 mod flips;
-mod foundings;
 mod garbage;
 mod grabs;
 mod groups;
 mod hazards;
 mod hiccups;
+mod histories;
 mod homes;
 mod interruptions;
 mod leases;
@@ -131,8 +131,8 @@ suites! {
     Operators = "operators",
     /// Wardens that race to format a server after a reboot, and that must not in any other case.
     Reboots = "reboots",
-    /// Nodes on stray regions, pools that are founded anew, and commands that outlast their server.
-    Foundings = "foundings",
+    /// Nodes on stray regions, wardens on old or empty disks, new pools, and commands that outlast their server.
+    Histories = "histories",
     /// Machines that are restored with their RAM, and what the other servers remember of them.
     Restores = "restores",
     /// Operators who add two machines, and know nothing of each other.
@@ -169,7 +169,7 @@ impl Suite {
             Suite::Operators => operators::GUESSES.end,
             Suite::Reboots => reboots::FROZEN.end,
             Suite::Restores => restores::SEEDS,
-            Suite::Foundings => foundings::DROPOUTS.end,
+            Suite::Histories => histories::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
@@ -209,7 +209,7 @@ impl Suite {
             Suite::Removals => removals::run(seed, traced),
             Suite::Operators => operators::run(seed, traced),
             Suite::Reboots => reboots::run(seed, traced),
-            Suite::Foundings => foundings::run(seed, traced),
+            Suite::Histories => histories::run(seed, traced),
             Suite::Restores => restores::run(seed, traced),
             Suite::Additions => additions::run(seed, traced),
             Suite::Links if crowded_link::SEEDS.contains(&seed) => crowded_link::run(seed, traced),

@@ -237,10 +237,11 @@ async fn store_settings_behind_a_guess(pool: &[Rc<World>]) {
     expect_seats(world, &clients).await;
 }
 
-/// Founds the pool without its last server, and gives that server.
-async fn found_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
+/// Begins the pool without its last server, and gives that server.
+async fn begin_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
     let world = &pool[pool.len() - 1];
     world.orders.unlisted.set(Some(world.index));
+    lifecycle::format_at_once(pool);
     world.lends_since.set(Some(Time::MAX));
     world.is_removed.set(true);
     restart_blank(world, ms(0));
@@ -251,7 +252,7 @@ async fn found_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
 /// The operator's link to a new server breaks after the format, and no warden runs. The operator
 /// repeats the command only if it has failed.
 async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
-    let world = found_without_the_last(pool).await;
+    let world = begin_without_the_last(pool).await;
     let (address, format) = (address(world), Format { force: false, ..lifecycle::shape(world) });
     let add = async move |it: &Operator| it.add(&address, &format).await;
     world.is_removed.set(false);
@@ -269,7 +270,7 @@ async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
 /// A forced addition finds that a node is no member, and freezes as it dials that node. Meanwhile
 /// another operator adds the node, and a client begins to use it. That client's lease must last.
 async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
-    let world = found_without_the_last(pool).await;
+    let world = begin_without_the_last(pool).await;
     let (address, format) = (address(world), Format { force: true, ..lifecycle::shape(world) });
     world.is_removed.set(false);
     let dialled = Rc::<Signal>::default();
@@ -305,7 +306,7 @@ async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
 /// The leader is held up between a forced addition's reservation and its answer. Meanwhile an earlier addition
 /// of that node ends, and a client begins to use it. The checker objects if that client loses its lease.
 async fn overtake_an_addition(pool: &[Rc<World>]) {
-    let world = found_without_the_last(pool).await;
+    let world = begin_without_the_last(pool).await;
     let (address, format) = (address(world), Format { force: true, ..lifecycle::shape(world) });
     world.sleep(ms(4_000)).await;
     world.is_removed.set(false);
@@ -318,7 +319,7 @@ async fn overtake_an_addition(pool: &[Rc<World>]) {
             signal.raise();
             awaited.sprung.wait().await;
         };
-        own(&Operator { wardens: &wardens::Tapped::new(it.wardens, 6, wait), ..*it }).await
+        own(&Operator { wardens: &wardens::Tapped::new(it.wardens, 4, wait), ..*it }).await
     });
     has_formatted.wait().await;
     let (council, armed) = (world.council.clone(), trap.clone());
@@ -338,7 +339,7 @@ async fn overtake_an_addition(pool: &[Rc<World>]) {
 
 /// Several operators add one server. Some clients' files list that server too early.
 async fn add_together(pool: &[Rc<World>]) {
-    let (first, world) = (&pool[0], found_without_the_last(pool).await);
+    let (first, world) = (&pool[0], begin_without_the_last(pool).await);
     let (server, address) = (world.index, address(world));
     wardens::harass(first, first.rng.pick(&[ms(0), ms(10_000)]));
     let mut clients = vec![Client::start_on(pool, Policy::PLAIN).remove(server)];

@@ -72,10 +72,11 @@ fn play(
         for world in pool {
             restart_blank(world, ms(0));
         }
+        wardens::wipe(&pool[0]);
         for world in pool {
             format(pool, world).await;
         }
-        // Half of the regions that are replaced are those of a pool that has had no warden.
+        // Half of the regions that are replaced have only just been formatted.
         if seed % 20 != 4 || FROZEN.contains(&seed) {
             wardens::adopt(pool).await;
         }

@@ -10,21 +10,20 @@ use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError, ParcelR
 use keelring_protocol::layout::{CaughtUpWord, PAGE_SIZE, SETTINGS_WORD, SettingsWord};
 
 use super::{
-    Client, FOR_GOOD, NOTICE, PATIENCE, Policy, Rng, Tapped, World, address, format, format_all,
-    lifecycle, memory, ms, operator, pause, power_cycle, remove, restart_blank, scenario, serve,
-    silence, start_client, until_done, wardens,
+    Client, FOR_GOOD, NOTICE, PATIENCE, Policy, Rng, Tapped, World, address, begin_a_pool, format,
+    lifecycle, memory, ms, operator, pause, remove, restart_blank, scenario, serve, silence,
+    start_client, until_done, wardens,
 };
 use crate::actors::shipper::Shipper;
 use crate::checker::REFUSAL_LIMIT;
 
 const GONE: Option<Failure> = Some(Failure::Parcel(ParcelError::Gone));
 
-scene!("foundings/successor-beside-a-reservation", 0..8, |seed, traced| {
+scene!("histories/successor-beside-a-reservation", 0..8, |seed, traced| {
     let mut scenario = scenario(seed, &Rng::new(seed));
     scenario.geometry.parcel_slots = 24;
     World::run_pool(vec![scenario; 3], traced, async move |pool| {
-        power_cycle(pool);
-        format_all(pool, false).await;
+        begin_a_pool(pool).await;
         match seed % 2 {
             0 => ask_beside_a_reservation(pool).await,
             _ => ask_for_a_reserved_number(pool).await,
@@ -120,8 +119,8 @@ async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> [Vec<u8>; 
     let (address, shape, worlds) = (address(&pool[1]), lifecycle::shape(&pool[1]), pool.to_vec());
     let add = async move |it: &Operator| {
         let earlier = Cell::default();
-        // The command reads the map, reserves the number, asks for the roll, and then adds the server.
-        let wardens = &Tapped::new(it.wardens, 6, async {
+        // The command reads the map, reserves the number, and then adds the server.
+        let wardens = &Tapped::new(it.wardens, 4, async {
             paused.iter().for_each(|&server| pause(&worlds[server]));
             earlier.set([0, 2].map(|server| memory(&worlds[server])));
         });

@@ -1,7 +1,7 @@
 //! Which pool a region belongs to, and which machine a command means. Nodes are started on stray
-//! regions, pools are founded anew under running clients, and commands are held up for long.
+//! regions, new pools are begun under running clients, and commands are held up for long.
 
-mod clocks;
+mod commands;
 mod halfway;
 mod leaders;
 mod successors;
@@ -16,7 +16,7 @@ use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
 use keelring_protocol::client::parcels::Listing;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
-use keelring_protocol::map::{Limit, Map};
+use keelring_protocol::map::{Limit, Map, State};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
@@ -39,13 +39,13 @@ const COUNT: u64 = 12;
 /// The seeds after the turns, in which a job is joined again while a node serves a stray region.
 const REJOINS: Range<u64> = 30 * COUNT..30 * COUNT + 24;
 
-/// The seeds after those, in which the pool is founded from a file that has only server 0.
+/// The seeds after those, in which a format has a file with only server 0.
 const SMALLER: Range<u64> = REJOINS.end..REJOINS.end + 60;
 
 /// The seeds after those, in which a pool file, the settings or a region is out of date.
 const OUTDATED: Range<u64> = SMALLER.end..SMALLER.end + 12;
 
-/// The seeds after those, in which nodes lose their memory while several formats found the pool.
+/// The seeds after those, in which nodes lose their memory while several formats begin the pool.
 const WIPES: Range<u64> = OUTDATED.end..OUTDATED.end + 400;
 
 /// The seeds after those, in which a command hears only from servers that may have missed a change.
@@ -67,11 +67,11 @@ const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
 /// The seeds after those, in which a command is repeated beside such a region, or after a killed format.
 const REPEATS: Range<u64> = RETURNS.end..RETURNS.end + 24;
 
-/// The seeds after those, in which operators whose clocks disagree change one setting in turn.
-const CLOCKS: Range<u64> = REPEATS.end..REPEATS.end + 200;
+/// The seeds after those, in which operators change one setting in turn.
+const SETTINGS: Range<u64> = REPEATS.end..REPEATS.end + 200;
 
 /// The last seeds, in which servers fall silent in the middle of a change.
-pub(super) const DROPOUTS: Range<u64> = CLOCKS.end..CLOCKS.end + 24;
+pub(super) const DROPOUTS: Range<u64> = SETTINGS.end..SETTINGS.end + 24;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -101,7 +101,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = match seed {
         _ if MINORITIES.contains(&seed) || SUCCESSORS.contains(&seed) => 3,
         _ if (RETURNS.start..REPEATS.end).contains(&seed) => 3,
-        _ if CLOCKS.contains(&seed) => clocks::servers(seed),
+        _ if SETTINGS.contains(&seed) => commands::servers(seed),
         _ if DROPOUTS.contains(&seed) => 3 + seed as usize % 3,
         _ if HALFWAY.contains(&seed) => {
             if !matches!(seed % 8, 2 | 3) {
@@ -114,24 +114,23 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ => rng.within(2..=3),
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
-        power_cycle(pool);
-        format_all(pool, false).await;
-        // The other scripts begin with a fixed map, and get wardens with their first command.
+        begin_a_pool(pool).await;
+        // The other scripts begin as soon as the formats have ended.
         if (MINORITIES.start..SUCCESSORS.end).contains(&seed) && !is_about_formats(seed)
-            || (CLOCKS.start..DROPOUTS.end).contains(&seed)
+            || (SETTINGS.start..DROPOUTS.end).contains(&seed)
             || (MINORITIES.start..SUCCESSORS.end).contains(&seed) && seed % 16 < 8
         {
             adopt(pool).await;
         }
         match seed % COUNT {
             _ if REJOINS.contains(&seed) => rejoin_beside_a_stray(pool, seed % 2 == 1).await,
-            _ if SMALLER.contains(&seed) => found_a_smaller_pool(pool, seed % 5).await,
+            _ if SMALLER.contains(&seed) => format_with_a_shorter_file(pool, seed % 5).await,
             _ if OUTDATED.contains(&seed) => match seed % 3 {
                 0 => ask_for_an_unheard_of_server(pool).await,
-                1 => found_beside_a_removed_server(pool).await,
+                1 => begin_beside_a_removed_server(pool).await,
                 _ => ask_a_node_that_has_not_caught_up(pool).await,
             },
-            _ if WIPES.contains(&seed) => wipe_during_a_founding(pool).await,
+            _ if WIPES.contains(&seed) => wipe_during_the_first_formats(pool).await,
             _ if MINORITIES.contains(&seed) => match seed % 4 {
                 0 => format_beside_a_removed_node(pool).await,
                 1 => command_a_removed_node(pool).await,
@@ -151,10 +150,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if SUCCESSORS.contains(&seed) => successors::run(pool, seed % 4).await,
             _ if HALFWAY.contains(&seed) => halfway::run(pool, seed % 8).await,
             _ if RETURNS.contains(&seed) => halfway::bring_a_removal_back(pool, seed % 3).await,
-            _ if CLOCKS.contains(&seed) => clocks::run(pool, seed).await,
+            _ if SETTINGS.contains(&seed) => commands::run(pool, seed).await,
             _ if DROPOUTS.contains(&seed) => {
                 let kept = if seed % 8 < 4 { 1 } else { pool.len() / 2 };
-                clocks::lose_the_majority_after_the_read(pool, kept, seed as u32 % 2).await
+                commands::lose_the_majority_after_the_read(pool, kept, seed as u32 % 2).await
             }
             _ if REPEATS.contains(&seed) => match seed % 3 {
                 0 => halfway::use_an_untold_format(pool, false, 2).await,
@@ -163,11 +162,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,
-            3 => format_by_a_slow_clock(pool).await,
-            4 => found_side_by_side(pool).await,
+            3 => format_one_by_one(pool).await,
+            4 => begin_side_by_side(pool).await,
             5 => format_beside_a_running_format(pool).await,
-            6 => found_after_an_interrupted_format(pool).await,
-            7 => found_beside_a_silent_server(pool).await,
+            6 => format_after_interrupted_formats(pool).await,
+            7 => begin_beside_a_pool(pool, seed / COUNT % 3).await,
             8 => hold_up(pool, Command::Remove).await,
             9 => hold_up(pool, Command::Drain).await,
             10 => name_an_earlier_machine(pool).await,
@@ -176,7 +175,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// Whether a script needs no command but formats, and so is also run without wardens.
+/// Whether a script needs no command but formats.
 fn is_about_formats(seed: u64) -> bool {
     ABSENCES.contains(&seed) && matches!(seed % 8, 1 | 3 | 5)
         || SUCCESSORS.contains(&seed) && seed % 4 == 3
@@ -206,6 +205,38 @@ async fn format_all(pool: &[Rc<World>], force: bool) {
     join_all(pool.iter().map(|world| until_done(pool, format(world, force)))).await;
 }
 
+/// Every node loses its memory and every warden its disk, and an operator formats them all.
+async fn begin_a_pool(pool: &[Rc<World>]) {
+    power_cycle(pool);
+    wardens::wipe(&pool[0]);
+    format_all(pool, false).await;
+}
+
+/// Formats server 0 with a pool file that has no other.
+fn format_the_first(pool: &[Rc<World>]) -> impl AsyncFn(&Operator) -> Changed + Clone + use<> {
+    let format = format(&pool[0], false);
+    async move |it: &Operator| format(&Operator { file: &it.file[..1], ..*it }).await
+}
+
+/// Server 0 begins a pool of its own, while the other nodes restart. They keep their memory.
+async fn begin_a_smaller_pool(pool: &[Rc<World>]) {
+    let (world, back_at) = (&pool[0], pool[0].now() + PATIENCE);
+    power_cycle(&pool[..1]);
+    pool[1..].iter().for_each(|it| it.node.restart(it.now(), PATIENCE));
+    wardens::wipe(world);
+    until_done(pool, format_the_first(pool)).await;
+    world.executor.sleep_until(back_at).await;
+}
+
+/// What the wardens have on their disks.
+fn disks(world: &World) -> State {
+    world.council.state.borrow().clone()
+}
+
+async fn recover(it: &Operator<'_>) -> Changed {
+    it.recover(&[]).await.map(|_| Census::default())
+}
+
 async fn read(pool: &[Rc<World>]) -> Census {
     operator::start(pool, async |it: &Operator| it.read().await).outcome().await
 }
@@ -221,12 +252,12 @@ fn serve(world: &World, memory: Vec<u8>, place: u64) {
     world.node.memory.replace(memory);
 }
 
-/// The founding of all servers, which must be one.
+/// The history of all servers, which must be one.
 fn history(pool: &[Rc<World>]) -> u64 {
     let of = |world: &Rc<World>| world.node.header().expect("it is formatted").history;
-    let foundings = BTreeSet::from_iter(pool.iter().map(of));
-    if foundings.len() != 1 {
-        pool[0].fail("unsound", "the pool's servers are of different foundings".into());
+    let histories = BTreeSet::from_iter(pool.iter().map(of));
+    if histories.len() != 1 {
+        pool[0].fail("unsound", "the pool's servers are of different histories".into());
     }
     of(&pool[0])
 }
@@ -264,11 +295,15 @@ fn expect_refusal(world: &World, outcome: Changed, why: Unusable) {
 /// A later pool was made from a copy of the pool file. A node serves one of its regions for a while.
 async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
     let (world, real) = (&pool[0], Vec::from_iter(pool.iter().map(|world| memory(world))));
+    let (log, era) = (disks(world), world.council.era.get());
     world.sleep(NOTICE).await;
-    power_cycle(pool);
-    format_all(pool, false).await;
+    // The trial's wardens have made more cold starts, so its map has the higher revision.
+    world.council.era.set(era + 10);
+    begin_a_pool(pool).await;
     let trial = memory(world);
     pool.iter().zip(real).for_each(|(world, memory)| serve(world, memory, 1));
+    world.council.era.set(era);
+    wardens::restart_with(world, log, ms(0));
 
     let holder = start_client(pool).await;
     expect_leases_kept(&holder, async {
@@ -277,11 +312,11 @@ async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
         let newcomer = Client::start_on(pool, Policy::PLAIN);
         world.sleep(ms(4_000)).await;
         if newcomer[0].opened_at.get().is_some() {
-            world.fail("guessed", "a new client uses a region of another founding".into());
+            world.fail("guessed", "a new client uses a region of another history".into());
         }
         expect_served(&newcomer[1..]).await;
         if read(pool).await.copies[&0] != Err(Unusable::OtherHistory.into()) {
-            world.fail("guessed", "a command believes a region of another founding".into());
+            world.fail("guessed", "a command believes a region of another history".into());
         }
         let outcome = operator::start(pool, format(world, false)).outcome().await;
         expect_refusal(world, outcome, Unusable::OtherHistory);
@@ -290,13 +325,16 @@ async fn serve_a_region_of_a_trial(pool: &[Rc<World>]) {
     .await;
 }
 
-/// A join misses a server whose node serves a region of another founding, or one that was replaced.
+/// A join misses a server whose node serves a region of another history, or one that was replaced.
 /// Wardens must not take that region's word, or the group's entry in the right region ends early.
 async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     let (world, stray, keep) = (&pool[0], memory(&pool[0]), ms(20_000));
-    let wiped = if is_replaced { &pool[..1] } else { pool };
-    power_cycle(wiped);
-    join_all(wiped.iter().map(|world| until_done(pool, format(world, false)))).await;
+    if is_replaced {
+        power_cycle(&pool[..1]);
+        until_done(pool, format(world, false)).await;
+    } else {
+        begin_a_pool(pool).await;
+    }
     pool.iter().for_each(|world| _ = fleet::start_warden(world));
     let client = start_client(pool).await;
     let join = async || drop(client[0].join_group("job", keep).await.expect("there is room"));
@@ -318,16 +356,19 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
 
 /// A new client has the longer pool file, and hears from server 0 first. It may believe that its
 /// group is empty only if the other servers are blank. One that is silent may have parcels.
-async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
+async fn format_with_a_shorter_file(pool: &[Rc<World>], variant: u64) {
     let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
     let parcel = successors::seal_on(pool, &[1]).await;
-    // The format finds no warden. They then come back with their disks, or new ones start.
+    // The wardens are down when the node loses its memory. They come back with their disks, or new ones start.
     wardens::kill(world, FOR_GOOD);
     power_cycle(&pool[..1]);
-    format_all(&pool[..1], false).await;
     let keeps_disks = world.scenario.seed.is_multiple_of(2);
-    let disks = world.council.state.borrow().clone();
-    wardens::restart_with(world, if keeps_disks { disks } else { Default::default() }, ms(0));
+    wardens::restart_with(world, if keeps_disks { disks(world) } else { State::default() }, ms(0));
+    if !keeps_disks {
+        expect_failure(pool, format_the_first(pool)).await;
+        until_done(pool, recover).await;
+    }
+    until_done(pool, format_the_first(pool)).await;
     let stop_others = || others.iter().for_each(|it| it.node.restart(it.now(), ms(60_000)));
     match variant {
         0 => power_cycle(others),
@@ -346,7 +387,7 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         stop_others();
         world.sleep(ms(2_000)).await;
     }
-    if variant == 0 && keeps_disks {
+    if variant == 0 {
         // Wardens that know of the share format its server, after four leases.
         world.sleep(ms(20_000)).await;
     }
@@ -365,22 +406,23 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
 
 /// The client's own pool file has only server 0, but it gets a reference to a parcel on server 1.
 async fn ask_for_an_unheard_of_server(pool: &[Rc<World>]) {
-    power_cycle(&pool[..1]);
-    format_all(&pool[..1], false).await;
+    begin_a_smaller_pool(pool).await;
     if start_client(&pool[..1]).await[0].parcels.is_absent(1).await == Ok(true) {
         pool[0].fail("parcel_gone", "a healthy server's parcels are said to be gone".into());
     }
 }
 
 /// Only a removed server still has settings. They cannot say who has had its number since.
-async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
+async fn begin_beside_a_removed_server(pool: &[Rc<World>]) {
     remove(pool, 1).await;
     wardens::kill(&pool[0], FOR_GOOD);
     pool.iter().filter(|it| it.index != 1).for_each(|it| restart_blank(it, ms(0)));
+    wardens::wipe(&pool[0]);
     until_done(pool, format(&pool[0], false)).await;
-    if read(pool).await.map.has_heard_of(1) {
-        pool[0].fail("guessed", "a new founding vouches that a number is unused".into());
+    if read(pool).await.map.server_state(1) == ServerState::Removed {
+        pool[0].fail("guessed", "a new pool vouches that a number is unused".into());
     }
+    expect_no_seat(pool, 1).await;
 }
 
 /// A node is started on an earlier region, which has a group that was closed since. No other server
@@ -408,17 +450,18 @@ async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
     }
 }
 
-/// Founders begin at different times, and are held up between their sessions. Meanwhile one node
+/// The first formats begin at different times, and are held up between their sessions. Meanwhile one node
 /// loses its memory. Whatever is blank afterwards is formatted, and no force may be needed.
-async fn wipe_during_a_founding(pool: &[Rc<World>]) {
+async fn wipe_during_the_first_formats(pool: &[Rc<World>]) {
     let (world, rng) = (&pool[0], &pool[0].rng);
     let span = 80 * world.scenario.latency;
     power_cycle(pool);
-    let founders = pool.iter().map(async |at| {
+    wardens::wipe(&pool[0]);
+    let formats = pool.iter().map(async |at| {
         world.sleep(rng.up_to(span)).await;
         let (format, resume) = (format(at, false), Rc::<Signal>::default());
         let (signal, held) = (resume.clone(), rng.within(0..=4 * pool.len()));
-        let founder = operator::start(pool, async move |it: &Operator| {
+        let formatter = operator::start(pool, async move |it: &Operator| {
             let dials = Cell::new(0);
             let dial = |server, address: &str| {
                 let node = (it.dial)(server, address);
@@ -431,17 +474,17 @@ async fn wipe_during_a_founding(pool: &[Rc<World>]) {
             format(&Operator { dial: &dial, ..*it }).await
         });
         world.sleep(rng.up_to(4 * span)).await;
-        while !founder.has_ended() {
+        while !formatter.has_ended() {
             resume.raise();
             world.sleep(span).await;
         }
-        founder.kill();
+        formatter.kill();
     });
     let wipe = async {
         world.sleep(rng.up_to(3 * span)).await;
         restart_blank(&pool[rng.within(0..=pool.len() - 1)], ms(0));
     };
-    join(join_all(founders), wipe).await;
+    join(join_all(formats), wipe).await;
     for at in pool {
         if at.node.header().is_err() || FormatWord(at.node.word(FORMAT_WORD)).is_claim() {
             until_done(pool, format(at, false)).await;
@@ -656,14 +699,13 @@ async fn remove_in_an_outage(pool: &[Rc<World>]) {
     }
 }
 
-/// A client has heard of a removal. The pool is then founded anew, with that server.
+/// A client has heard of a removal. A new pool is then begun, with that server.
 async fn outlive_a_removal(pool: &[Rc<World>]) {
     let survivor = start_client(pool).await;
     remove(pool, 1).await;
-    perhaps_stop_the_wardens(&pool[0]);
     pool[0].sleep(NOTICE).await;
-    power_cycle(pool);
-    format_all(pool, false).await;
+    begin_a_pool(pool).await;
+    perhaps_stop_the_wardens(&pool[0]);
     expect_served(&survivor).await;
     // The survivor has to catch this node up.
     pool[0].node.restart(pool[0].now(), ms(0));
@@ -671,30 +713,34 @@ async fn outlive_a_removal(pool: &[Rc<World>]) {
     expect_leases_kept(&start_client(pool).await, async {}).await;
 }
 
-async fn format_by_a_slow_clock(pool: &[Rc<World>]) {
+/// A client outlives a power cut, in which the wardens may lose their disks.
+async fn format_one_by_one(pool: &[Rc<World>]) {
     pool[0].sleep(NOTICE).await;
     format_all(pool, true).await;
     let survivor = start_client(pool).await;
     power_cycle(pool);
+    if pool[0].rng.percent(50) {
+        wardens::wipe(&pool[0]);
+    }
     for world in pool {
-        let format = format(world, false);
-        until_done(pool, async move |it: &Operator| format(&Operator { ..*it }).await).await;
+        until_done(pool, format(world, false)).await;
     }
     expect_served(&survivor).await;
     start_client(pool).await;
 }
 
-/// Each founder may be killed, frozen or cut off between any two verbs.
-async fn found_side_by_side(pool: &[Rc<World>]) {
+/// Each of the first formats may be killed, frozen or cut off between any two verbs.
+async fn begin_side_by_side(pool: &[Rc<World>]) {
     let before = history(pool);
     power_cycle(pool);
-    let founders = pool.iter().map(async |world| {
+    wardens::wipe(&pool[0]);
+    let formats = pool.iter().map(async |world| {
         world.sleep(world.rng.up_to(60 * world.scenario.latency)).await;
         persist(pool, world.index, format(world, false)).await;
     });
-    join_all(founders).await;
+    join_all(formats).await;
     if history(pool) == before {
-        pool[0].fail("unsound", "two foundings have one id".into());
+        pool[0].fail("unsound", "two histories have one id".into());
     }
 }
 
@@ -709,23 +755,37 @@ async fn format_beside_a_running_format(pool: &[Rc<World>]) {
     history(pool);
 }
 
-/// The settings are lost with the interrupted formats, although every header is still there.
-async fn found_after_an_interrupted_format(pool: &[Rc<World>]) {
+/// The servers' maps are lost with the interrupted formats, although every header is still there.
+async fn format_after_interrupted_formats(pool: &[Rc<World>]) {
     let (before, survivor) = (history(pool), start_client(pool).await);
     interrupt_formats(pool, pool).await;
+    let keeps_disks = pool[0].rng.percent(50);
+    if !keeps_disks {
+        wardens::wipe(&pool[0]);
+    }
     format_all(pool, true).await;
-    if history(pool) == before {
-        pool[0].fail("unsound", "a founding goes on without its settings".into());
+    if (history(pool) == before) != keeps_disks {
+        pool[0].fail("unsound", "a history must go on just if the wardens have its map".into());
     }
     expect_served(&survivor).await;
 }
 
-async fn found_beside_a_silent_server(pool: &[Rc<World>]) {
-    let (world, silent) = (&pool[0], &pool[1]);
-    silent.node.restart(world.now(), ms(60_000));
-    pool.iter().filter(|it| it.index != silent.index).for_each(|it| restart_blank(it, ms(0)));
-    if operator::start(pool, format(world, true)).outcome().await.is_ok() {
-        world.fail("guessed", "a pool was founded beside a silent server".into());
+/// The wardens have lost their disks, and all servers but one their memory. That one is silent, or answers, or awaits
+/// its upgrade.
+async fn begin_beside_a_pool(pool: &[Rc<World>], case: u64) {
+    let (world, survivor) = (&pool[0], &pool[1]);
+    match case {
+        0 => silence(survivor),
+        1 => {}
+        // The version follows the header's first word.
+        _ => survivor.node.memory.borrow_mut()[8..12].copy_from_slice(&12u32.to_le_bytes()),
+    }
+    pool.iter().filter(|it| it.index != survivor.index).for_each(|it| restart_blank(it, ms(0)));
+    wardens::wipe(world);
+    // Only a pool that cannot be used as it is may be given up by force.
+    let outcome = operator::start(pool, format(world, case < 2)).outcome().await;
+    if outcome.is_ok() || wardens::map(world).has_servers() {
+        world.fail("guessed", "a second pool was begun beside the first".into());
     }
 }
 
@@ -812,6 +872,7 @@ async fn use_other_pool_ids(pool: &[Rc<World>]) {
         operator::start(pool, command).outcome().await
     };
     power_cycle(pool);
+    wardens::wipe(&pool[0]);
     for world in pool {
         format_with_id(world, 7).await.expect("the server is blank");
     }

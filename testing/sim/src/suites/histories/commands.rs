@@ -1,7 +1,6 @@
-//! A confirmed change beats every earlier one, whatever the operators' clocks say.
+//! A confirmed change beats every earlier one, whichever servers have missed them.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::layout::ServerState;
@@ -10,9 +9,6 @@ use keelring_protocol::map::Limit;
 use super::{
     Tapped, World, format, lifecycle, ms, operator, pause, read, restart_blank, until_done, wardens,
 };
-
-/// A day, in the unit of an operator's clock.
-const DAY: u64 = 86_400_000_000;
 
 pub(super) fn servers(seed: u64) -> usize {
     if seed % 5 < 2 { 3 } else { 2 + seed as usize % 4 }
@@ -32,19 +28,14 @@ pub(super) async fn run(pool: &[Rc<World>], seed: u64) {
 
 /// Servers 0 and 1 confirm a limit. Server 1 then loses it, and is formatted from what server 2 has.
 async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
-    let set = |pages, ahead| {
-        async move |it: &Operator| {
-            let it = Operator { ..*it };
-            it.set_limit("*", Some(Limit::Pages(pages))).await
-        }
-    };
+    let set = |pages| async move |it: &Operator| it.set_limit("*", Some(Limit::Pages(pages))).await;
     pause(&pool[2]);
-    until_done(pool, set(1, DAY)).await;
+    until_done(pool, set(1)).await;
     pool[0].executor.sleep_until(pool[2].node.away.until()).await;
     pause(&pool[0]);
     restart_blank(&pool[1], ms(0));
     until_done(pool, format(&pool[1], false)).await;
-    let is_confirmed = operator::start(pool, set(2, 0)).outcome().await.is_ok();
+    let is_confirmed = operator::start(pool, set(2)).outcome().await.is_ok();
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
     if is_confirmed && read(pool).await.map.limit_of("job") != Some(2) {
         pool[0]
@@ -52,7 +43,7 @@ async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
     }
 }
 
-/// All but `kept` servers fall silent just before a command with a fast clock is committed, or just after.
+/// All but `kept` servers fall silent just before a command is committed, or just after.
 /// It must lose to a later command that does not hear server 0.
 pub(super) async fn lose_the_majority_after_the_read(pool: &[Rc<World>], kept: usize, step: u32) {
     let (world, silent) = (&pool[0], pool[kept..].to_vec());
@@ -86,7 +77,7 @@ async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
     for _ in 0..10 {
         until_done(pool, drain).await;
         let (address, shape) = (operator::address(&pool[2]), lifecycle::shape(world));
-        let undrain = async move |it: &Operator| Operator { ..*it }.add(&address, &shape).await;
+        let undrain = async move |it: &Operator| it.add(&address, &shape).await;
         let running = operator::start(pool, undrain);
         world.sleep(world.rng.up_to(100 * world.scenario.latency)).await;
         running.kill();
@@ -100,18 +91,14 @@ async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
     }
 }
 
-/// In each round, a few commands meet paused servers, or are killed. Each has a clock that is up to a day
-/// ahead. All servers then answer, and no limit from before the last confirmed one may be in force.
+/// In each round, a few commands meet paused servers, or are killed. All servers then answer,
+/// and no limit from before the last confirmed one may be in force.
 async fn set_limits_in_turn(pool: &[Rc<World>]) {
     let (world, mut pages, mut confirmed, mut stored) = (&pool[0], 0, 0, 0);
     for _ in 0..10 {
         for _ in 0..3 {
             pages += 1;
-            let ahead = world.rng.up_to(Duration::from_micros(DAY)).as_micros() as u64;
-            let set = async move |it: &Operator| {
-                let it = Operator { ..*it };
-                it.set_limit("*", Some(Limit::Pages(pages))).await
-            };
+            let set = async move |it: &Operator| it.set_limit("*", Some(Limit::Pages(pages))).await;
             // A short pause ends in the middle of the command.
             for paused in pool.iter().filter(|_| world.rng.percent(40)) {
                 let span = world.rng.pick(&[ms(1_500), ms(3_000), ms(20_000)]);
@@ -147,22 +134,18 @@ async fn set_limits_in_turn(pool: &[Rc<World>]) {
 }
 
 /// In each round, a few commands drain the last server or call that off, while some servers are paused.
-/// Each has a clock that is up to a day ahead. If the last command is confirmed, it must be in force.
+/// If the last command is confirmed, it must be in force.
 async fn drain_in_turn(pool: &[Rc<World>]) {
     let (world, last) = (&pool[0], pool.len() - 1);
     for _ in 0..10 {
         let mut confirmed = None;
         for _ in 0..4 {
             let state = world.rng.pick(&[ServerState::Draining, ServerState::Active]);
-            let ahead = world.rng.up_to(Duration::from_micros(DAY)).as_micros() as u64;
             let address = operator::address(&pool[last]);
             let shape = Format { force: true, ..lifecycle::shape(world) };
-            let set = async move |it: &Operator| {
-                let it = Operator { ..*it };
-                match state {
-                    ServerState::Draining => it.drain(last).await,
-                    _ => it.add(&address, &shape).await,
-                }
+            let set = async move |it: &Operator| match state {
+                ServerState::Draining => it.drain(last).await,
+                _ => it.add(&address, &shape).await,
             };
             for paused in pool.iter().filter(|_| world.rng.percent(40)) {
                 let span = world.rng.pick(&[ms(1_500), ms(3_000), ms(20_000)]);

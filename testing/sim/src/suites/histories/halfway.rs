@@ -3,14 +3,15 @@
 use std::rc::Rc;
 
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::map::{Limit, State};
+use keelring_protocol::map::Limit;
 use keelring_protocol::{Policy, Server};
 
 use super::successors::seal_on;
 use super::{
-    Client, FOR_GOOD, HeldUp, NOTICE, PATIENCE, Tapped, World, address, adopt, expect_failure,
-    expect_no_seat, format, format_all, lifecycle, memory, ms, operator, pause, power_cycle, read,
-    remove, restart_blank, serve, silence, start_client, until_done, wardens,
+    Client, FOR_GOOD, HeldUp, NOTICE, PATIENCE, Tapped, World, address, adopt,
+    begin_a_smaller_pool, expect_failure, expect_no_seat, format, lifecycle, memory, ms, operator,
+    pause, power_cycle, read, recover, remove, restart_blank, serve, silence, start_client,
+    until_done, wardens,
 };
 use crate::run::faults::restore_machine;
 
@@ -34,6 +35,7 @@ pub(super) async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool, f
     let format_id = |world: &World| world.node.header().ok().map(|header| header.format_id);
     for _ in 0..formats {
         let (format, formatted, before) = (format(world, false), world.clone(), format_id(world));
+        world.council.down_until.take();
         let command = operator::start(pool, async move |it: &Operator| {
             let dial = |server, address: &str| match (it.dial)(server, address) {
                 node if format_id(&formatted).is_none_or(|id| Some(id) == before) => node,
@@ -42,12 +44,16 @@ pub(super) async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool, f
                     Server { fabric, ..node }
                 }
             };
-            format(&Operator { dial: &dial, ..*it }).await
+            // The command reads the map, and then has the format recorded. No leader outlives that.
+            let stop = async { wardens::kill(&formatted, FOR_GOOD) };
+            let wardens = &Tapped::new(it.wardens, 3, stop);
+            format(&Operator { dial: &dial, wardens, ..*it }).await
         });
         world.sleep(PATIENCE).await;
         assert!(command.kill().is_none(), "the command is held up");
     }
     if has_warden {
+        world.council.down_until.take();
         adopt(pool).await;
     }
     start_client(pool).await[0].close();
@@ -63,8 +69,8 @@ async fn miss_the_end_of_an_addition(pool: &[Rc<World>], has_warden: bool) {
     restart_blank(&pool[4], ms(0));
     let (address, shape, worlds) = (address(&pool[4]), lifecycle::shape(&pool[4]), pool.to_vec());
     let add = async move |it: &Operator| {
-        // The command reads the map, reserves the number, asks for the roll, and then adds the server.
-        let wardens = &Tapped::new(it.wardens, 6, async {
+        // The command reads the map, reserves the number, and then adds the server.
+        let wardens = &Tapped::new(it.wardens, 4, async {
             worlds[1..3].iter().for_each(|world| pause(world));
             silence(&worlds[3]);
         });
@@ -132,8 +138,9 @@ pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
         0 => _ = until_done(pool, async |it: &Operator| it.set_limit("*", None).await).await,
         1 => {
             pool[1..].iter().for_each(|world| pause(world));
-            wardens::restart_with(&pool[0], State::default(), ms(0));
-            pool[0].sleep(ms(60_000) + PATIENCE).await;
+            wardens::wipe(&pool[0]);
+            until_done(pool, recover).await;
+            pool[0].sleep(PATIENCE).await;
         }
         // These commands hear only that region. The other servers are back in time to be told.
         3.. => {
@@ -162,12 +169,11 @@ pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
     }
 }
 
-/// The pool is founded from a file that has only server 0. Server 1 of the latest file is only paused,
+/// The pool is begun from a file that has only server 0. Server 1 of the latest file is only paused,
 /// and a new node must not get its number.
 async fn add_beside_an_unheard_of_server(pool: &[Rc<World>]) {
-    power_cycle(&pool[..1]);
     power_cycle(&pool[2..]);
-    format_all(&pool[..1], false).await;
+    begin_a_smaller_pool(pool).await;
     pause(&pool[1]);
     let (address, shape) =
         (address(&pool[2]), Format { force: true, ..lifecycle::shape(&pool[2]) });

@@ -1,49 +1,52 @@
 //! The wardens' leader mends what commands and servers have missed, and its own failures undo nothing.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
-use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
-use keelring_protocol::layout::ServerState;
-use keelring_protocol::map::{self, Command, Limit, Order, State};
+use keelring_protocol::layout::{ClientId, ServerState};
+use keelring_protocol::map::{Command, Limit, State};
+use keelring_protocol::{Policy, Server};
 
 use super::{
-    Changed, Client, FOR_GOOD, NOTICE, World, address, adopt, expect_failure, expect_leases_kept,
-    expect_no_seat, expect_served, format, format_all, lifecycle, memory, ms, pause, power_cycle,
-    read, remove, restart_blank, scenario, serve, silence, start_client, until_done,
+    Changed, Client, FOR_GOOD, HeldUp, NOTICE, World, address, adopt, begin_a_pool, disks,
+    expect_failure, expect_leases_kept, expect_no_seat, expect_served, format, history, lifecycle,
+    memory, ms, pause, power_cycle, read, recover, remove, restart_blank, scenario, serve, silence,
+    start_client, until_done,
 };
+use crate::Outcome;
 use crate::actors::operator::{self, Running};
 use crate::actors::wardens::{self, Tapped};
 use crate::base::executor::Signal;
 use crate::base::rng::Rng;
-use crate::{Outcome, fabric};
 
-scene!("foundings/old-disks", 0..40, |seed, traced| play(seed, traced, restart_on_old_disks));
-scene!("foundings/lonely-map", 0..4, |seed, traced| play(seed, traced, forget_a_lonely_map));
-scene!("foundings/blank-witness", 0..4, |seed, traced| play(seed, traced, restart_beside_a_blank));
-scene!("foundings/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
-scene!("foundings/half-a-format", 0..24, |seed, traced| play(seed, traced, hold_a_format_up));
-scene!("foundings/running-on", 0..4, |seed, traced| play(seed, traced, remove_a_paused_node));
-scene!("foundings/untold-revival", 0..4, |seed, traced| play(seed, traced, revive_alone));
-scene!("foundings/outdated-file", 0..60, |seed, traced| play(seed, traced, outlive_a_power_cycle));
-scene!("foundings/no-majority", 0..8, |seed, traced| play(seed, traced, lose_the_majority));
-scene!("foundings/wiped-witnesses", 0..4, |seed, traced| play(seed, traced, wipe_a_removal));
-scene!("foundings/half-an-addition", 0..4, |seed, traced| play(seed, traced, miss_a_reservation));
-scene!("foundings/stamped-witness", 0..4, |seed, traced| play(seed, traced, stamp_a_witness));
-scene!("foundings/second-addition", 0..4, |seed, traced| play(seed, traced, overtake_an_addition));
-scene!("foundings/earlier-pool", 0..8, |seed, traced| play(
+scene!("histories/old-disks", 0..40, |seed, traced| play(seed, traced, restart_on_old_disks));
+scene!("histories/lonely-map", 0..8, |seed, traced| play(seed, traced, forget_a_lonely_map));
+scene!("histories/blank-witness", 0..4, |seed, traced| play(seed, traced, restart_beside_a_blank));
+scene!("histories/unmarked-witness", 0..4, |seed, traced| play(seed, traced, finish_a_format_late));
+scene!("histories/unmarked-map", 0..4, |seed, traced| play(seed, traced, forget_an_eviction));
+scene!("histories/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
+scene!("histories/half-a-format", 0..30, |seed, traced| play(seed, traced, hold_a_format_up));
+scene!("histories/running-on", 0..4, |seed, traced| play(seed, traced, remove_a_paused_node));
+scene!("histories/untold-revival", 0..4, |seed, traced| play(seed, traced, revive_alone));
+scene!("histories/outdated-file", 0..60, |seed, traced| play(seed, traced, outlive_a_power_cycle));
+scene!("histories/no-majority", 0..8, |seed, traced| play(seed, traced, lose_the_majority));
+scene!("histories/wiped-witnesses", 0..4, |seed, traced| play(seed, traced, wipe_a_removal));
+scene!("histories/half-an-addition", 0..4, |seed, traced| play(seed, traced, miss_a_reservation));
+scene!("histories/stamped-witness", 0..4, |seed, traced| play(seed, traced, stamp_a_witness));
+scene!("histories/second-addition", 0..4, |seed, traced| play(seed, traced, overtake_an_addition));
+scene!("histories/earlier-pool", 0..8, |seed, traced| play(
     seed,
     traced,
     start_from_an_earlier_pool
 ));
-scene!("foundings/rival-wardens", 0..8, |seed, traced| play(seed, traced, split_a_new_pool));
+scene!("histories/rival-wardens", 0..8, |seed, traced| play(seed, traced, split_a_new_pool));
 
-/// Runs a script on three servers that the wardens have adopted.
+/// Runs a script on three servers that the wardens' leader has met.
 fn play(seed: u64, traced: bool, script: impl AsyncFn(&[Rc<World>], u64) + 'static) -> Outcome {
     World::run_pool(vec![scenario(seed, &Rng::new(seed)); 3], traced, async move |pool| {
-        power_cycle(pool);
-        format_all(pool, false).await;
+        begin_a_pool(pool).await;
         adopt(pool).await;
         script(pool, seed).await;
     })
@@ -74,9 +77,31 @@ async fn expect_limits(pool: &[Rc<World>], names: &[&str]) {
     }
 }
 
+/// Fails if the wardens confirm a command, or change their log.
+async fn expect_no_decision(pool: &[Rc<World>]) {
+    let before = disks(&pool[0]);
+    expect_failure(pool, async |it: &Operator| it.set_limit("guess", Some(Limit::Pages(5))).await)
+        .await;
+    let after = disks(&pool[0]);
+    if (before.mark(), before.map()) != (after.mark(), after.map()) {
+        pool[0].fail("guessed", "wardens decide although their log may be old".into());
+    }
+}
+
+/// Fails if anybody writes to these servers while `trouble` lasts.
+async fn expect_untouched(servers: &[Rc<World>], trouble: impl Future<Output = ()>) {
+    let memories = || Vec::from_iter(servers.iter().map(|world| memory(world)));
+    let before = memories();
+    trouble.await;
+    if memories() != before {
+        servers[0]
+            .fail("guessed", "the wardens write to a server that knows more than they do".into());
+    }
+}
+
 async fn restart_on_old_disks(pool: &[Rc<World>], seed: u64) {
-    let (world, old) = (&pool[0], pool[0].council.state.clone().into_inner());
-    let (disks, silent, kept): (_, &[_], &[_]) = match seed % 5 {
+    let (world, old) = (&pool[0], disks(&pool[0]));
+    let (log, silent, kept): (_, &[_], &[_]) = match seed % 5 {
         case @ (0 | 1) => {
             set_limits_without(pool, &[], &["a"]).await;
             (if case == 0 { old } else { State::default() }, &[], &["a"])
@@ -90,44 +115,98 @@ async fn restart_on_old_disks(pool: &[Rc<World>], seed: u64) {
             set_limits_without(pool, &pool[..1], &["a"]).await;
             (old, &pool[1..], &["a"])
         }
-        // Nobody who answers can know of these limits. They must not beat one that is confirmed later.
+        // The forgotten revisions must not beat that of a limit which is confirmed later.
         _ => {
             set_limits_without(pool, &pool[..2], &["a", "b", "c", "d"]).await;
-            (old, &pool[2..], &[])
+            (old, &pool[2..], &["a", "b", "c", "d"])
         }
     };
     silent.iter().for_each(|world| pause(world));
-    wardens::restart_with(world, disks, ms(0));
+    wardens::restart_with(world, log, ms(0));
+    expect_no_decision(pool).await;
+    until_done(pool, recover).await;
     set_limit(pool, "later").await;
     expect_limits(pool, &[kept, &["later"]].concat()).await;
 }
 
-/// Only server 2 has the newest map, and is silent when the wardens start on empty disks.
-async fn forget_a_lonely_map(pool: &[Rc<World>], _: u64) {
+/// Only server 2 has the newest map, and is silent when the wardens start. With old disks they go on, since that
+/// map was never confirmed, and leave that server alone when it is back.
+async fn forget_a_lonely_map(pool: &[Rc<World>], seed: u64) {
+    let (world, old, has_disks) = (&pool[0], disks(&pool[0]), seed >= 4);
     pool[..2].iter().for_each(|world| pause(world));
     expect_failure(pool, async |it: &Operator| it.set_limit("a", Some(Limit::Pages(5))).await)
         .await;
-    wardens::kill(&pool[0], FOR_GOOD);
-    pool[0].sleep(ms(60_000)).await;
+    wardens::kill(world, FOR_GOOD);
+    world.sleep(ms(60_000)).await;
     pause(&pool[2]);
-    wardens::restart_with(&pool[0], State::default(), ms(0));
+    wardens::restart_with(world, if has_disks { old } else { State::default() }, ms(0));
+    if has_disks {
+        let commit = async |it: &Operator| {
+            let limit = Command::Limit { pattern: "later".into(), limit: Some(Limit::Pages(5)) };
+            it.commit(limit).await.map(|_| Default::default())
+        };
+        expect_untouched(&pool[2..], async {
+            until_done(pool, commit).await;
+            world.sleep(ms(60_000) + NOTICE).await;
+        })
+        .await;
+    } else {
+        expect_no_decision(pool).await;
+    }
+    until_done(pool, recover).await;
+    expect_limits(pool, &[if has_disks { "later" } else { "a" }]).await;
+}
+
+/// A format of server 1 is held up once it is recorded, and ends only after a limit that server 2 alone has stored.
+/// The wardens then start on the disks of the time between, while server 2 is silent.
+async fn finish_a_format_late(pool: &[Rc<World>], _: u64) {
+    let world = &pool[0];
+    restart_blank(&pool[1], ms(0));
+    let (late, resume) = start_held(pool, 3, format(&pool[1], false)).await;
+    world.sleep(ms(1_000)).await;
+    let old = disks(world);
+    pause(world);
+    set_limit(pool, "a").await;
+    wardens::kill(world, FOR_GOOD);
+    pool[2].node.away.begin(world.now(), ms(120_000));
+    resume.raise();
+    _ = late.outcome().await;
+    world.executor.sleep_until(world.node.away.until()).await;
+    wardens::restart_with(world, old, ms(0));
+    expect_no_decision(pool).await;
+    until_done(pool, recover).await;
     expect_limits(pool, &["a"]).await;
+}
+
+/// An eviction leaves no mark, so only the servers' maps show that the wardens' disks are old.
+async fn forget_an_eviction(pool: &[Rc<World>], _: u64) {
+    let (world, old, client) = (&pool[0], disks(&pool[0]), ClientId(7));
+    until_done(pool, async move |it: &Operator| it.evict(client).await).await;
+    wardens::restart_with(world, old, ms(0));
+    expect_no_decision(pool).await;
+    until_done(pool, recover).await;
+    expect_limits(pool, &[]).await;
+    if !read(pool).await.map.is_evicted(client) {
+        world.fail("evicted", "a confirmed eviction is lost".into());
+    }
 }
 
 /// The wardens start while server 1 is blank, and server 2 is silent.
 async fn restart_beside_a_blank(pool: &[Rc<World>], seed: u64) {
-    let (world, disks) = (&pool[0], || pool[0].council.state.clone().into_inner());
-    let (old, is_power_cut) = (disks(), seed % 2 == 1);
+    let (world, old, is_power_cut) = (&pool[0], disks(&pool[0]), seed % 2 == 1);
     set_limits_without(pool, &pool[..1], &["a"]).await;
     power_cycle(&pool[usize::from(!is_power_cut)..2]);
     pause(&pool[2]);
-    wardens::restart_with(world, if is_power_cut { disks() } else { old }, ms(0));
+    wardens::restart_with(world, if is_power_cut { disks(world) } else { old }, ms(0));
     if is_power_cut {
         let before = wardens::map(world).latest_format_id(0);
         world.sleep(ms(40_000)).await;
         if wardens::map(world).latest_format_id(0) == before {
             world.fail("stuck", "one silent server keeps the pool blank".into());
         }
+    } else {
+        expect_no_decision(pool).await;
+        until_done(pool, recover).await;
     }
     set_limit(pool, "later").await;
     expect_limits(pool, &["a", "later"]).await;
@@ -180,14 +259,22 @@ async fn hold_a_removal_up(pool: &[Rc<World>], seed: u64) {
     }
 }
 
-/// A format has ended, and is held up just before it tells the wardens, or just after.
+/// A format has written its region. It is held up just before it tells the wardens, just after, or when it is about
+/// to tell the other servers.
 async fn hold_a_format_up(pool: &[Rc<World>], seed: u64) {
-    let (world, old, case) = (&pool[2], memory(&pool[2]), seed % 4);
+    let (world, old, case) = (&pool[2], memory(&pool[2]), seed % 5);
     serve(world, vec![0; old.len()], if case == 0 { 1 } else { 2 });
-    let (late, resume) = start_held(pool, 4 + u32::from(case == 3), format(world, false)).await;
+    let (late, resume) = match case {
+        4 => start_an_untold_format(pool, world).await,
+        _ => start_held(pool, 2 + u32::from(case == 3), format(world, false)).await,
+    };
     match case {
-        // The last format's memory is gone, so the leader finishes the job.
-        0 => _ = start_client(pool).await,
+        // The command dies. The last format's memory is gone, so the leader repeats the job after four leases.
+        0 => {
+            late.kill();
+            world.sleep(ms(20_000)).await;
+            start_client(pool).await;
+        }
         // The last format's memory is elsewhere, and may come back with its holders' pages.
         1 => {
             expect_no_seat(pool, 2).await;
@@ -217,6 +304,32 @@ async fn hold_a_format_up(pool: &[Rc<World>], seed: u64) {
     }
 }
 
+/// Starts a format whose first connection after its region is published waits for the signal.
+async fn start_an_untold_format(
+    pool: &[Rc<World>],
+    world: &Rc<World>,
+) -> (Running<Changed>, Rc<Signal>) {
+    let (held, resume) = (Rc::<Signal>::default(), Rc::<Signal>::default());
+    let (reached, signal, format) = (held.clone(), resume.clone(), format(world, false));
+    let running = operator::start(pool, async move |it: &Operator| {
+        let is_recorded = Cell::new(false);
+        let wardens = &Tapped::new(it.wardens, 3, async { is_recorded.set(true) });
+        let dial = |server, address: &str| match (it.dial)(server, address) {
+            node if server == 0 && is_recorded.take() => {
+                reached.raise();
+                Server {
+                    fabric: Box::new(HeldUp { fabric: node.fabric, resume: signal.clone() }),
+                    ..node
+                }
+            }
+            node => node,
+        };
+        format(&Operator { dial: &dial, wardens, ..*it }).await
+    });
+    held.wait().await;
+    (running, resume)
+}
+
 /// The node runs on after its removal by force. A client that later reaches only that node gets no seat.
 async fn remove_a_paused_node(pool: &[Rc<World>], seed: u64) {
     pause(&pool[2]);
@@ -241,8 +354,8 @@ async fn revive_alone(pool: &[Rc<World>], _: u64) {
     start_client(pool).await;
 }
 
-/// Blank servers are formatted with a file that lacks a healthy server, or that has a removed one. The
-/// wardens run meanwhile, or come back when a client has seats. That client keeps them, and gets the rest.
+/// Blank servers are formatted with a file that lacks a healthy server, or that has a removed one, while the
+/// wardens restart. The removed server must be added again. A client keeps its seats, and gets the rest.
 async fn outlive_a_power_cycle(pool: &[Rc<World>], seed: u64) {
     let (world, has_removed) = (&pool[0], seed % 2 == 1);
     set_limit(pool, "a").await;
@@ -259,13 +372,18 @@ async fn outlive_a_power_cycle(pool: &[Rc<World>], seed: u64) {
     power_cycle(listed);
     listed.iter().for_each(|world| world.node.place.set(world.rng.pick(&[1, 1, 2])));
     let servers = listed.len();
-    join_all(listed.iter().map(|world| {
+    join_all(pool[..2].iter().map(|world| {
         let format = format(world, false);
         until_done(pool, async move |it: &Operator| {
             format(&Operator { file: &it.file[..servers], ..*it }).await
         })
     }))
     .await;
+    if has_removed {
+        expect_failure(pool, format(&pool[2], false)).await;
+        let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
+        until_done(pool, async move |it: &Operator| it.add(&address, &shape).await).await;
+    }
     let client = Client::start_on(pool, Policy::PLAIN);
     if !has_removed {
         client[2].process.requests_cut.begin(world.now(), absence);
@@ -338,72 +456,54 @@ async fn overtake_an_addition(pool: &[Rc<World>], _: u64) {
     restart_blank(&pool[2], ms(0));
     let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
     let add = async move |it: &Operator| it.add(&address, &shape).await;
-    let (first, resume_first) = start_held(pool, 6, add.clone()).await;
-    let (_second, resume_second) = start_held(pool, 4, add).await;
+    let (first, resume_first) = start_held(pool, 4, add.clone()).await;
+    let (_second, resume_second) = start_held(pool, 3, add).await;
     resume_first.raise();
     first.outcome().await.expect("every server answers");
     expect_leases_kept(&start_client(pool).await, async { resume_second.raise() }).await;
 }
 
-/// Other wardens have adopted a later founding. The first ones then start again on their old disks,
-/// or go on without ever having stopped.
+/// Other wardens have begun a later pool. The first ones then start again on their old disks, or go on without ever
+/// having stopped.
 async fn start_from_an_earlier_pool(pool: &[Rc<World>], seed: u64) {
-    let era = pool[0].council.era.get();
-    let (world, earlier) = (&pool[0], pool[0].council.state.clone().into_inner());
-    power_cycle(pool);
-    wardens::restart_with(world, State::default(), NOTICE);
-    format_all(pool, false).await;
+    let (world, earlier, era) = (&pool[0], disks(&pool[0]), pool[0].council.era.get());
+    begin_a_pool(pool).await;
     set_limit(pool, "a").await;
     wardens::restart_with(world, earlier, ms(0));
     if seed >= 4 {
         world.council.era.set(era);
-        world.sleep(NOTICE).await;
+        expect_untouched(pool, world.sleep(ms(30_000))).await;
+    } else {
+        expect_untouched(pool, expect_no_decision(pool)).await;
     }
+    until_done(pool, recover).await;
     set_limit(pool, "later").await;
     expect_limits(pool, &["a", "later"]).await;
 }
 
-/// A pool is founded behind the wardens' back. They take one or two of its servers over, and new wardens, which
-/// then give way, adopt the rest.
+/// After a power cut, other wardens begin a pool behind the first ones' backs, and format one or two of its servers.
+/// The first wardens leave those alone. An operator then makes one pool of it all.
 async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
-    let (world, era) = (&pool[0], pool[0].council.era.get());
-    let (ours, theirs) = pool.split_at(1 + seed as usize % 2);
-    wardens::kill(world, FOR_GOOD);
+    let (world, log, era) = (&pool[0], disks(&pool[0]), pool[0].council.era.get());
+    let theirs = &pool[1 + seed as usize % 2..];
     power_cycle(pool);
-    format_all(pool, false).await;
-    let (mut rival, found) = (State::default(), read(pool).await.map);
-    // From seed 4 on, the formats ran side by side, and the new wardens never heard of ours.
-    let unheard = ours.iter().filter(|_| seed >= 4).map(|it| Command::Formatted {
-        server: it.index,
-        replaces: found.latest_format_id(it.index),
-        lifetime: Default::default(),
-        format: map::FormatRecord {
-            revision: Default::default(),
-            id: 1,
-            place: 1,
-            pages: 1,
-            earlier: Vec::new(),
-        },
-        geometry: it.scenario.geometry,
-    });
-    let unheard = Vec::from_iter(unheard);
-    let changes = (0..seed / 2 % 2 * 20).map(|_| Command::ReloadKeys).chain(unheard);
-    let (history, era) =
-        (found.history, map::Era { id: 7, number: era, wardens: Default::default() });
-    rival.create(found, history, &era);
-    for (nonce, command) in (0..).zip(changes) {
-        rival.decide(Order { nonce, command }).expect("nothing stands in its way");
+    wardens::wipe(world);
+    join_all(theirs.iter().map(|world| until_done(pool, format(world, false)))).await;
+    for _ in 0..seed / 2 % 2 * 20 {
+        until_done(pool, async |it: &Operator| it.request_key_reload().await).await;
     }
-    for world in theirs {
-        let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
-        map::publish(&conn, rival.map()).await.expect("it has that format");
+    wardens::restart_with(world, log, ms(0));
+    // From seed 4 on, the first wardens have never stopped.
+    if seed >= 4 {
+        world.council.era.set(era);
     }
-    wardens::depose(world, ms(0));
-    world.sleep(NOTICE).await;
+    expect_untouched(theirs, world.sleep(ms(30_000))).await;
+    until_done(pool, recover).await;
+    for (server, _) in read(pool).await.copies.iter().filter(|(_, copy)| copy.is_err()) {
+        until_done(pool, format(&pool[*server], true)).await;
+    }
     set_limit(pool, "later").await;
     expect_limits(pool, &["later"]).await;
-    if !rival.map().clone().advance(&wardens::map(world)) {
-        world
-            .fail("over_limit", "a client that has read the rivals' map hears of no change".into());
-    }
+    history(pool);
+    start_client(pool).await;
 }
