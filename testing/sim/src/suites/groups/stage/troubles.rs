@@ -1,5 +1,8 @@
 //! The faults and the operator's commands that a play can name.
 
+mod old_disks;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,7 +16,7 @@ use super::runner::Runner;
 use super::{HOUR, Stage};
 use crate::actors::operator::{self, insist, until_done};
 use crate::actors::{fleet, wardens};
-use crate::base::executor::ms;
+use crate::base::executor::{Time, ms};
 use crate::fabric;
 use crate::machines::process::Process;
 use crate::run::faults::{crash_loop, restart_blank, slow_link};
@@ -32,6 +35,16 @@ pub(in crate::suites::groups) struct Saved {
     disks: State,
     /// The wardens' reclaimers, one for each server.
     reclaimers: Vec<Rc<Process>>,
+    /// How often the disks have gone back, and the run of each node that then had a later mark.
+    restores: usize,
+    ahead: BTreeMap<usize, u64>,
+    /// Whether no operator sees to old disks.
+    is_unattended: bool,
+    /// When a fault last struck a leader's links, and when an operator last ran `recover`.
+    leader_struck_at: Time,
+    recovered_at: Time,
+    /// The servers that are stopped for good, and not yet removed.
+    abandoned: BTreeSet<usize>,
 }
 
 fn kind(name: &str) -> Kind {
@@ -176,6 +189,9 @@ impl Stage {
         match select(pin!(at.failpoints.spring(failpoint)), called_off).await {
             Either::Left(_) => {
                 world.count_fault("verb_struck");
+                if who == "leader" {
+                    self.saved.borrow_mut().leader_struck_at = world.now();
+                }
                 // The fault lands once the verbs before it have been posted.
                 world.sleep(Duration::from_nanos(1)).await;
                 self.chain(rest).await;
@@ -200,6 +216,7 @@ impl Stage {
                 ) {
                     return self.trouble_wardens(fault, words);
                 }
+                self.saved.borrow_mut().leader_struck_at = world.now();
                 // A reclaimer knows only its own server.
                 for reclaimer in self.saved.borrow().reclaimers.iter().filter(|_| verb == "wardens")
                 {
@@ -211,6 +228,11 @@ impl Stage {
                     );
                 }
             }
+            "recover" => self.recover().await,
+            "waiting" | "deciding" if old_disks::is_current(world) == (verb == "waiting") => {
+                world.fail("guessed", format!("the wardens are not {verb}"));
+            }
+            "waiting" | "deciding" => {}
             "team" => {
                 let pages = Some(words.number() as u64);
                 // Any one of its clients may be left no page at all.
@@ -238,7 +260,7 @@ impl Stage {
         }
     }
 
-    fn trouble_wardens(&self, fault: &str, mut words: Words) {
+    fn trouble_wardens(self: &Rc<Self>, fault: &str, mut words: Words) {
         let world = self.world();
         self.oracle().has_had_a_cold_start |= fault == "restarted";
         match fault {
@@ -252,7 +274,12 @@ impl Stage {
             }
             "saved" => self.saved.borrow_mut().disks = world.council.state.borrow().clone(),
             "restored" => {
-                wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
+                let span = words.span();
+                wardens::restart_with(world, self.saved.borrow().disks.clone(), span);
+                self.saved.borrow_mut().restores += 1;
+                self.saved.borrow_mut().is_unattended = words.has("unattended");
+                self.note_the_servers_ahead();
+                self.attend_to_old_disks(span);
                 self.oracle().is_in_doubt = true;
                 self.oracle().restored_at = Some(world.now());
                 for run in self.oracle().runs.values_mut() {
@@ -349,8 +376,26 @@ impl Stage {
             "abandon" => {
                 self.oracle().lose(server, now);
                 operations::switch_off(world);
-                until_done(pool, async move |it: &Operator| it.drain(server).await).await;
-                until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+                self.saved.borrow_mut().abandoned.insert(server);
+                // Wardens that wait for this server take no other command than `recover --lost`.
+                let is_gone = || old_disks::is_current(world) && !wardens::map(world).lists(server);
+                let remove = async move |it: &Operator| {
+                    it.drain(server).await?;
+                    it.remove(server, true).await
+                };
+                loop {
+                    if world.now() > now + ms(120_000) {
+                        world.fail("stuck", "a dead server cannot be given up".into());
+                    } else if old_disks::is_current(world) {
+                        if is_gone() || operator::start(pool, remove).outcome().await.is_ok() {
+                            break;
+                        }
+                    } else if self.is_troubled().await {
+                        self.recover().await;
+                    }
+                    world.sleep(world.rng.up_to(ms(400))).await;
+                }
+                self.saved.borrow_mut().abandoned.remove(&server);
             }
             "damage" => {
                 let is_full = |&slot: &u32| {
