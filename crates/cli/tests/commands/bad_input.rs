@@ -10,7 +10,7 @@ use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::Layout;
 use tempfile::TempDir;
 
-use crate::fixture::{
+use crate::fixture::{format, governed, 
     Holder, PAGES, TIMEOUT, cluster, eventually, fails, json, spec, succeeds, tamper,
 };
 
@@ -82,7 +82,7 @@ fn a_region_that_came_up_blank() {
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format --server N`");
-    succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
+    format(&cluster.pool_file(), "format --server 0 --seats 16");
 
     // An idle client learns of an outage from its next renewal. Until then promise 5 lets it hand
     // out its reserve, for at most a second. It must be told before it gets a page of a new lease.
@@ -101,7 +101,7 @@ fn a_region_that_came_up_blank() {
 
 #[test]
 fn a_foreign_region_another_version_or_a_corrupt_header() {
-    let cluster = cluster(&spec(1));
+    let cluster = governed(&spec(1));
     for (at, hint) in [(30, "header is damaged"), (8, "format version 99"), (0, "not a Keelring")] {
         tamper(cluster.pool(), 0, |batch| batch.write(at, &[99]));
         all_refuse(&cluster, &cluster.pool_file(), hint);

@@ -13,7 +13,7 @@ use keelring_harness::{Process, Relay, free_address};
 use keelring_lab::Cluster;
 use keelring_protocol::council::Report;
 use keelring_protocol::layout::{
-    CaughtUpWord, FORMAT_WORD, FormatWord, Layout, SETTINGS_WORD, SettingsWord,
+    CaughtUpWord, FORMAT_WORD, FormatWord, HEADER_LEN, Layout, SETTINGS_WORD, SettingsWord,
 };
 
 use crate::fixture::{
@@ -166,7 +166,7 @@ fn corrupt_settings_lose_no_limit() {
 
 #[test]
 fn a_command_says_how_to_start_a_warden_and_is_busy_without_a_majority() {
-    let (bare, mut cluster) = (cluster(&spec(1)), cluster(&spec(1)));
+    let (bare, mut cluster) = (cluster(&spec(1)), cluster(&keelring_lab::workload::PoolSpec { wardens: 3, ..spec(1) }));
     std::thread::scope(|scope| {
         let file = bare.pool_file();
         scope.spawn(move || {
@@ -179,7 +179,7 @@ fn a_command_says_how_to_start_a_warden_and_is_busy_without_a_majority() {
         _ = eventually(|| {
             let reports = keelring::admin::wardens(cluster.pool()).unwrap();
             reports.into_iter().find(|(_, report)| {
-                matches!(report, Ok(Report::Leads(all)) if all.iter().filter(|it| it.votes).count() == 3)
+                matches!(report, Ok(Report::Leads(all)) if all.iter().filter(|it| it.is_up).count() == 3)
             })
         });
         cluster.wardens().truncate(1);
@@ -499,7 +499,7 @@ fn a_killed_end_of_a_group_can_be_run_again() {
 
 #[test]
 fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
     let (_node, address) = spare_node(&cluster, "spare");
     let mut pool = Pool::load(&file).unwrap();
@@ -511,7 +511,7 @@ fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
 
 #[test]
 fn a_spare_node_in_an_edited_file_replaces_a_silent_server_only_by_force() {
-    let mut cluster = cluster(&spec(3));
+    let mut cluster = governed(&spec(3));
     let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
     let (_node, address) = spare_node(&cluster, "spare");
     let mut pool = Pool::load(&file).unwrap();
@@ -525,7 +525,7 @@ fn a_spare_node_in_an_edited_file_replaces_a_silent_server_only_by_force() {
 /// The server has moved, and another node has got the address under which it joined.
 #[test]
 fn a_spare_node_in_an_edited_file_replaces_a_moved_server_only_by_force() {
-    let mut cluster = cluster(&spec(3));
+    let mut cluster = governed(&spec(3));
     let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
     let (_node, address) = spare_node(&cluster, "spare");
     let mut pool = Pool::load(&file).unwrap();
@@ -594,7 +594,7 @@ fn a_format_with_an_older_file_brings_back_no_limit_that_was_unset() {
     cluster.kill(0);
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
-    succeeds(&old_file, &format!("format --new --seats 16 --pages {PAGES}"));
+    succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
     succeeds(&old_file, "limit 20 --client later");
     assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }
@@ -653,29 +653,29 @@ fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
     assert_eq!(client.stats().leases_lost, 0);
 }
 
-/// Runs an addition until it has formatted server 1, and kills it before it can tell the wardens.
-fn kill_after_the_format(cluster: &mut Cluster, file: &Path, line: &str) -> u64 {
-    let word = |cluster: &Cluster| FormatWord(read_word(cluster, 1, FORMAT_WORD));
-    let mut adding = Process::spawn(command(file, line)).unwrap();
-    eventually(|| word(cluster).is_claim().then_some(()));
+/// Runs an addition until it has written server 1's header, and kills it before it can tell the wardens.
+fn kill_after_the_format(cluster: &mut Cluster, file: &Path, line: &str) {
+    let header = |cluster: &Cluster| tamper(cluster.pool(), 1, |work| work.read(0, HEADER_LEN));
+    let is_claimed = |cluster: &Cluster| FormatWord(read_word(cluster, 1, FORMAT_WORD)).is_claim();
+    let (before, mut adding) = (header(cluster), Process::spawn(command(file, line)).unwrap());
+    eventually(|| is_claimed(cluster).then_some(()));
     cluster.wardens().clear();
-    let formatted = eventually(|| Some(word(cluster)).filter(|word| !word.is_claim()));
-    assert!(adding.exited().is_none());
+    eventually(|| (header(cluster) != before).then_some(()));
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(adding.exited().is_none() && is_claimed(cluster));
     drop(adding);
     cluster.start_warden().unwrap();
-    formatted.0
 }
 
 #[test]
-fn an_add_that_was_killed_after_its_format_lends_nothing_and_is_finished_with_that_format() {
+fn an_add_that_was_killed_after_its_format_lends_nothing_and_can_be_run_again() {
     let mut cluster = governed(&spec(2));
     let (stale, file) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "operator"));
     let add = remove_second_server(&cluster, &file);
-    let first = kill_after_the_format(&mut cluster, &file, &add);
+    kill_after_the_format(&mut cluster, &file, &add);
     let (client, mut pages) = (connect(&stale, "early"), Vec::new());
     gets_exactly(&client, &mut pages, PAGES);
     assert!(succeeds(&file, &add).contains("Server 1"));
-    assert_eq!(read_word(&cluster, 1, FORMAT_WORD), first);
     gets_exactly(&client, &mut pages, 2 * PAGES);
     succeeds(&file, &add);
     pages.iter_mut().for_each(|page| eventually(|| page.write(0, b"still mine").ok()));
@@ -715,7 +715,7 @@ fn a_repeated_add_formats_an_added_server_whose_format_is_unfinished() {
     assert!(succeeds(&file, &add).contains("Server 1"));
     gets_exactly(&connect(&file, "holder"), &mut Vec::new(), 2 * PAGES);
 
-    // No `server add` has formatted a founding server, so none finishes its format.
+    // No `server add` has formatted one of the first servers, so none finishes its format.
     interrupt(0);
     fails(&file, &format!("server add {}", cluster.pool().servers[0]), "format is unfinished");
 }
@@ -879,7 +879,7 @@ fn a_client_that_was_not_asked_reads_its_file_when_its_key_is_refused() {
 
 #[test]
 fn format_and_doctor_notice_servers_whose_settings_differ() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let file = cluster.pool_file();
     let warning = command(&file, "format --server 1 --lease-s 9").output().unwrap().stderr;
     let difference = "--lease-s is 9 on server 1 and 4 on server 0";
@@ -928,7 +928,7 @@ fn limits_and_servers_come_back_from_the_wardens_after_a_power_cycle() {
         let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
         node = start(command(&file, &line)).0;
         fails(&file, "doctor", "region is blank");
-        succeeds(kept, &format!("format --new --seats 16 --pages {PAGES}"));
+        succeeds(kept, &format!("format --seats 16 --pages {PAGES}"));
         if kept == &old_file {
             eventually(|| {
                 (json(kept, "status")["servers"][1]["address"] == *address).then_some(())
@@ -960,7 +960,7 @@ fn an_older_file_finds_a_replaced_server_after_a_power_cycle() {
     cluster.restart(0).unwrap();
     let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
     let _node = start(command(&file, &line)).0;
-    succeeds(&file, &format!("format --new --seats 16 --pages {PAGES}"));
+    succeeds(&file, &format!("format --seats 16 --pages {PAGES}"));
     assert!(!succeeds(&file, "doctor").contains("out of date"));
     gets_exactly(&connect(&old_file, "old"), &mut Vec::new(), 2 * PAGES);
 }

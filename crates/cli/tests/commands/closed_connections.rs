@@ -16,7 +16,7 @@ use keelring_lab::workload::PoolSpec;
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
 use keelring_verbs::{Pending, event_loop};
 
-use crate::fixture::{TIMEOUT, cluster, command, eventually, json, spec, start};
+use crate::fixture::{TIMEOUT, command, eventually, json, spec, start};
 
 /// A process whose end the warden has seen loses its pages within this time. It is far less than the default lease.
 const PAUSE: Duration = Duration::from_secs(10);
@@ -80,8 +80,10 @@ impl PleaLine for Line {
     }
 }
 
-fn with_default_lease() -> Cluster {
-    cluster(&PoolSpec { lease_s: None, ..spec(1) })
+/// A blank pool that lists this warden.
+fn with_default_lease(warden: &str) -> Cluster {
+    let spec = PoolSpec { lease_s: None, ..spec(1) };
+    Cluster::blank_with_wardens_at(crate::KEELRING.as_ref(), &spec, 1, vec![warden.into()]).unwrap()
 }
 
 /// Lets `close` end a holder's connection to the only warden, and pauses the holder before it can make another.
@@ -110,17 +112,20 @@ fn keeps_its_page(cluster: &Cluster, close: impl FnOnce(&Cues)) {
 
 #[test]
 fn the_end_of_a_relay_is_not_its_clients_end() {
-    let (cluster, address) = (with_default_lease(), free_address(None).unwrap());
+    let address = free_address(None).unwrap();
     let relay = Relay::start(&address);
+    let cluster = with_default_lease(relay.address());
     let line = format!("warden --listen {address} --advertise {}", relay.address());
     let _warden = start(command(&cluster.pool_file(), &line));
+    cluster.format_all().unwrap();
     // This closes both halves of each connection in order, as the kernel does for a relay that is killed.
     keeps_its_page(&cluster, |_| (0..relay.connections()).for_each(|it| relay.reset(it)));
 }
 
 #[test]
 fn a_client_that_abandons_its_connection_has_not_ended() {
-    let cluster = with_default_lease();
-    let _warden = start(command(&cluster.pool_file(), "warden --listen 127.0.0.1:0"));
+    let cluster = with_default_lease(&free_address(None).unwrap());
+    let _warden = start(command(&cluster.pool_file(), "warden"));
+    cluster.format_all().unwrap();
     keeps_its_page(&cluster, |cues| cues.abandons.store(true, SeqCst));
 }

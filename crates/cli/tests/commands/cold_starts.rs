@@ -1,14 +1,15 @@
 //! Wardens that all restart: on which directory, and with how much trust in it.
 
+mod recovery;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use keelring::{Client, Error, Options, ParcelError, StoreOptions, Transport, admin};
-use keelring_harness::{NEW_POD, Process, Relay, Site, free_address};
-use rustix::process::{Pid, Signal, kill_process};
+use keelring_harness::{NEW_POD, Process, Site, free_address};
 
-use crate::fixture::{command, eventually, fails, start, succeeds};
+use crate::fixture::{await_wait, format, warden, command, eventually, fails, start, succeeds};
 
 const KEEP: Duration = Duration::from_secs(600);
 
@@ -21,10 +22,16 @@ struct Machines {
 
 impl Machines {
     fn new(servers: usize) -> Machines {
+        let machines = Machines::blank(servers, 1);
+        format(&machines.file, "format --seats 16");
+        machines
+    }
+
+    fn blank(servers: usize, wardens: usize) -> Machines {
         let site = Site::new("tide", servers, &[], Transport::Tcp, 0).unwrap();
+        let site = site.with_wardens(wardens).unwrap();
         let mut machines = Machines { nodes: Vec::new(), file: site.pool_file(), site };
         machines.nodes = (0..servers).map(|server| machines.node(server)).collect();
-        succeeds(&machines.file, "format --seats 16");
         machines
     }
 
@@ -41,17 +48,20 @@ impl Machines {
         self.nodes[server] = self.node(server);
     }
 
-    fn warden(&self, dir: &str, flags: &str) -> Process {
-        let line = format!("warden --dir {} {flags}", self.site.dir().join(dir).display());
-        start(command(&self.file, &line)).0
-    }
-
     fn lone_warden(&self) -> Process {
-        self.warden("lone", "--listen 127.0.0.1:0")
+        warden(&self.file)
     }
 
     fn log(&self) -> PathBuf {
-        self.site.dir().join("lone").read_dir().unwrap().next().unwrap().unwrap().path()
+        crate::wardens::log(&self.file)
+    }
+
+    /// Sees that the wardens decide nothing for this reason, and has them rebuild their log.
+    #[track_caller]
+    fn recover_from(&self, reason: &str) {
+        await_wait(&self.site.pool, reason);
+        fails(&self.file, "doctor", "keelring recover");
+        succeeds(&self.file, "recover");
     }
 
     #[track_caller]
@@ -81,17 +91,14 @@ impl Machines {
     }
 }
 
-fn terminate(process: &mut Process) {
-    kill_process(Pid::from_child(process.child()), Signal::TERM).unwrap();
-}
-
 /// Puts another file with these bytes in the place of `log`.
 fn replace(log: &Path, bytes: Vec<u8>) {
     fs::remove_file(log).and_then(|()| fs::write(log, bytes)).unwrap();
 }
 
 /// Makes a group after a backup of the log, cuts the power, and lets `restore` use that backup.
-fn after_a_power_cut(restore: impl Fn(&Path, Vec<u8>)) -> (Process, Machines) {
+/// It says whether the warden can notice that.
+fn after_a_power_cut(restore: impl Fn(&Path, Vec<u8>) -> bool) -> (Process, Machines) {
     let mut machines = Machines::new(1);
     let mut warden = machines.lone_warden();
     machines.put("earlier");
@@ -101,15 +108,18 @@ fn after_a_power_cut(restore: impl Fn(&Path, Vec<u8>)) -> (Process, Machines) {
     machines.put("job");
     drop(warden);
     machines.reboot(0);
-    restore(&machines.log(), backup);
+    let is_doubted = restore(&machines.log(), backup);
     let warden = machines.lone_warden();
+    if is_doubted {
+        machines.recover_from("their disks may be old");
+    }
     eventually(|| admin::geometry(&machines.site.pool, 0).ok());
     (warden, machines)
 }
 
 #[test]
 fn a_job_hears_of_a_loss_that_a_restored_log_has_forgotten() {
-    let (_warden, machines) = after_a_power_cut(replace);
+    let (_warden, machines) = after_a_power_cut(|log, backup| { replace(log, backup); true });
     assert!(machines.is_partly_lost("job"));
     succeeds(&machines.file, "group accept-loss");
     assert!(!machines.is_partly_lost("later"));
@@ -122,13 +132,14 @@ fn a_log_that_is_restored_in_place_is_doubted_too() {
         let flags = rustix::fs::XattrFlags::empty();
         keeps_attributes.set(rustix::fs::setxattr(log, "user.trial", b"", flags).is_ok());
         fs::write(log, backup).unwrap();
+keeps_attributes.get()
     });
     assert_eq!(machines.is_partly_lost("job"), keeps_attributes.get());
 }
 
 #[test]
 fn a_plain_power_cut_flags_no_new_group() {
-    let (_warden, machines) = after_a_power_cut(|_, _| {});
+    let (_warden, machines) = after_a_power_cut(|_, _| false);
     assert!(machines.is_partly_lost("job") && !machines.is_partly_lost("later"));
 }
 
@@ -164,9 +175,8 @@ fn a_draining_server_helps_to_prove_the_log_current() {
 #[test]
 fn a_server_whose_removal_was_forgotten_proves_nothing_and_the_checks_say_so() {
     let mut machines = Machines::new(3);
-    let address = free_address(None).unwrap();
-    let listen = format!("--listen {address}");
-    let mut warden = machines.warden("lone", &listen);
+    let address = machines.site.pool.wardens.addresses.first().unwrap().clone();
+    let mut warden = machines.lone_warden();
     machines.put("job");
     machines.nodes[1].pause();
     succeeds(&machines.file, "server drain 0");
@@ -182,10 +192,10 @@ fn a_server_whose_removal_was_forgotten_proves_nothing_and_the_checks_say_so() {
     machines.nodes[1].kill();
     (machines.nodes[0], machines.nodes[2]) = (machines.node(0), machines.node(2));
     replace(&machines.log(), backup);
-    let _warden = machines.warden("lone", &listen);
+    let _warden = machines.lone_warden();
     eventually(|| admin::troubles(&machines.site.pool).ok()?.wait);
     for line in ["doctor", &format!("health --warden {address}")] {
-        fails(&machines.file, line, "[1] may have a newer map");
+        fails(&machines.file, line, "[1] may know more");
     }
 }
 
@@ -199,25 +209,6 @@ fn doctor_fails_while_no_warden_leads() {
 }
 
 #[test]
-fn a_lone_voter_that_is_stopped_leaves_its_standby_every_decision() {
-    let machines = Machines::new(1);
-    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
-    let mut voter = machines.warden("old", &format!("--listen {old}"));
-    machines.put("job");
-    let relay = Relay::start(&new);
-    let _standby =
-        machines.warden("new", &format!("--listen {new} --advertise {}", relay.address()));
-    machines.until(&format!("health --warden {}", relay.address()));
-    let client = machines.client();
-    relay.delay(Duration::from_millis(150));
-    let _jobs = Vec::from_iter((0..20).map(|job| client.join_group(&job.to_string(), KEEP)));
-    terminate(&mut voter);
-    voter.child().wait().unwrap();
-    succeeds(&machines.file, &format!("warden remove {old}"));
-    assert!(!machines.is_partly_lost("job"));
-}
-
-#[test]
 fn a_warden_waits_for_the_directory_of_one_that_is_stopping() {
     let machines = Machines::new(1);
     let old = machines.lone_warden();
@@ -227,19 +218,6 @@ fn a_warden_waits_for_the_directory_of_one_that_is_stopping() {
     });
     let _new = machines.lone_warden();
     machines.put("job");
-}
-
-#[test]
-fn a_warden_goes_back_to_the_directory_of_one_that_was_slow_to_stop() {
-    let machines = Machines::new(1);
-    let warden = || start(command(&machines.file, "warden")).0;
-    let mut old = warden();
-    machines.put("job");
-    old.pause();
-    terminate(&mut old);
-    let _new = warden();
-    old.resume();
-    assert!(!machines.is_partly_lost("job"));
 }
 
 /// Adds a server after a backup of the log and of the pool file, and puts a parcel there. The first server then
@@ -269,9 +247,10 @@ fn an_old_log_waits_for_the_servers_that_the_pool_file_has_gained() {
     let (mut added, ..) = forget_an_addition(&mut machines);
     added.pause();
     let _warden = machines.lone_warden();
-    let wait = eventually(|| admin::troubles(&machines.site.pool).ok()).wait.unwrap();
-    assert!(wait.contains("[1] may have a newer map") && wait.contains("pool file"), "{wait}");
+    await_wait(&machines.site.pool, "keelring recover");
+    fails(&machines.file, "recover", "server 1");
     added.resume();
+    machines.recover_from("keelring recover");
     let client = machines.client();
     let group = eventually(|| client.join_group("job", KEEP).ok());
     assert_eq!(admin::decided_settings(&machines.site.pool).unwrap().members().count(), 2);
@@ -284,75 +263,9 @@ fn adding_a_server_that_the_wardens_have_forgotten_destroys_no_parcel() {
     let (_added, address, older) = forget_an_addition(&mut machines);
     machines.file = older;
     let _warden = machines.lone_warden();
+    machines.recover_from("their disks may be old");
     machines.until("limit 1000");
     fails(&machines.file, &format!("server add {address}"), "--force");
-}
-
-#[test]
-fn a_machines_second_warden_keeps_its_directory_when_the_first_has_gone() {
-    let machines = Machines::new(1);
-    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
-    let warden = |at: &str| start(command(&machines.file, &format!("warden --listen {at}"))).0;
-    let first = warden(&old);
-    machines.put("job");
-    let second = warden(&new);
-    let is_well = format!("health --warden {new}");
-    machines.until(&is_well);
-
-    drop(first);
-    succeeds(&machines.file, &format!("warden remove {old}"));
-    machines.until(&is_well);
-
-    drop(second);
-    let _second = warden(&new);
-    machines.until(&is_well);
-    assert!(is_first_directory_free(&machines));
-}
-
-#[test]
-fn a_waiting_warden_leaves_its_own_log_for_no_other() {
-    let machines = Machines::new(1);
-    let warden = || start(command(&machines.file, "warden")).0;
-    let mut first = warden();
-    machines.put("job");
-    let second = warden();
-    let follows = |it: &(_, _)| matches!(it.1, Ok(admin::WardenReport::Follows));
-    eventually(|| admin::wardens(&machines.site.pool).unwrap().into_iter().find(follows).map(drop));
-    first.pause();
-    drop(second);
-    let _second = warden();
-    drop(first);
-    // A warden looks for a better directory each second.
-    std::thread::sleep(Duration::from_secs(3));
-    assert!(is_first_directory_free(&machines));
-}
-
-#[test]
-fn a_waiting_warden_restarts_for_no_directory_that_it_would_not_take() {
-    let machines = Machines::new(1);
-    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
-    let warden = |at: &str| command(&machines.file, &format!("warden --listen {at}"));
-    let first = start(warden(&old)).0;
-    machines.put("job");
-    let second = start(warden(&new)).0;
-    machines.until(&format!("health --warden {new}"));
-    drop((second, first));
-    let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
-    fs::remove_dir_all(parent.path().join("warden-1")).unwrap();
-
-    let (mut line, log) = (warden(&new), machines.site.dir().join("second.log"));
-    line.stdout(fs::File::create(&log).unwrap());
-    let _second = keelring_harness::Process::spawn(line).unwrap();
-    let starts = || fs::read_to_string(&log).unwrap().matches("watching pool").count();
-    eventually(|| (starts() > 0).then_some(()));
-    // A warden looks for a better directory each second.
-    std::thread::sleep(Duration::from_secs(3));
-    assert_eq!(starts(), 1);
-}
-
-fn is_first_directory_free(machines: &Machines) -> bool {
-    let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
-    fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().is_ok()
 }
 
 #[test]

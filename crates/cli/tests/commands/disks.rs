@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::exhaustion::{allows_private_mounts, shell};
-use crate::fixture::{Holder, command, eventually, json, start, succeeds};
+use crate::fixture::{format, Holder, command, eventually, json, start, succeeds};
 
 pub fn folder_on_a_disk() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
@@ -49,7 +49,7 @@ fn a_region_that_leaves_its_disk_keeps_its_pages_and_parcels() {
     let (file, old, new) = (site.pool_file(), disk.path().join("region"), site.dir().join("new"));
     let line = |at: &Path| format!("memnode --server 0 --size 8MiB --region {}", at.display());
     let mut node = start(command(&file, &line(&site.region(0)))).0;
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let (_warden, mut holder) = (Warden::start(&site.pool), Holder::new(&site.pool, "holder", 1));
     holder.pages[0].write(0, b"rows").unwrap();
     let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();

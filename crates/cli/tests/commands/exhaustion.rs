@@ -13,7 +13,7 @@ use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::fixture::{
+use crate::fixture::{format, 
     Holder, KEELRING, cluster, eventually, fails, json, scrape, spec, start, succeeds, tamper,
 };
 
@@ -29,6 +29,7 @@ pub fn shell(prefix: &[&str], script: &str, pool_file: &Path) -> Command {
 pub fn lone_node(directory: &TempDir, prefix: &[&str], script: &str) -> (Process, Pool, PathBuf) {
     let file = directory.path().join("pool.toml");
     let mut pool = Pool::new("tide", vec!["127.0.0.1:0".into()]);
+    pool.wardens.addresses.insert(keelring_harness::free_address(None).unwrap());
     pool.save(&file).unwrap();
     let (node, line) = start(shell(prefix, script, &file));
     pool.servers[0] = line.replace("listening on ", "");
@@ -167,7 +168,7 @@ fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
     let script = "mkdir small && mount -t tmpfs -o size=8m small small && \
                   exec $0 memnode --server 0 --region small/r --size 64MiB";
     let (mut node, pool, file) = lone_node(&directory, &["unshare", "-Urm"], script);
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let report = succeeds(&file, "doctor");
     assert!(report.contains("WARN  its region is sparse"), "{report}");
 

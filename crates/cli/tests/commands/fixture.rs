@@ -80,6 +80,29 @@ pub fn start(mut command: Command) -> (Process, String) {
     (process, line)
 }
 
+/// Starts a listed warden, on the log that it had.
+pub fn warden(pool_file: &Path) -> Process {
+    start(command(pool_file, "warden")).0
+}
+
+/// Runs the pool's only warden for the time of one format.
+#[track_caller]
+pub fn format(pool_file: &Path, line: &str) -> String {
+    let _warden = warden(pool_file);
+    succeeds(pool_file, line)
+}
+
+/// Empties the disks of the stopped wardens.
+pub fn lose_logs(pool_file: &Path) {
+    std::fs::remove_dir_all(pool_file.with_file_name("state")).unwrap();
+}
+
+/// Waits until the leader says that it decides nothing, for this reason.
+#[track_caller]
+pub fn await_wait(pool: &Pool, reason: &str) -> String {
+    eventually(|| keelring::admin::troubles(pool).ok()?.wait.filter(|it| it.contains(reason)))
+}
+
 /// The metrics of the warden whose first line this is.
 pub fn scrape(line: &str) -> String {
     let (mut socket, mut page) =

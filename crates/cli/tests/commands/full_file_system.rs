@@ -17,7 +17,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
 use tempfile::TempDir;
 
 use crate::exhaustion::{allows_private_mounts, lone_node};
-use crate::fixture::{Holder, TIMEOUT, command, eventually, fails, start, succeeds};
+use crate::fixture::{format, warden, Holder, TIMEOUT, command, eventually, fails, start, succeeds};
 
 const REGION_LEN: u64 = 64 << 20;
 
@@ -69,7 +69,7 @@ impl Cramped {
 #[test]
 fn all_of_the_allocators_records_can_still_be_written() {
     let Some(mut server) = Cramped::start() else { return };
-    succeeds(&server.file, "format --seats 64");
+    format(&server.file, "format --seats 64");
     let geometry = keelring::admin::Observer::connect(&server.pool, 0)
         .and_then(|mut observer| observer.snapshot())
         .unwrap()
@@ -88,6 +88,7 @@ fn all_of_the_allocators_records_can_still_be_written() {
 #[test]
 fn a_format_whose_records_do_not_fit_says_so() {
     let Some(server) = Cramped::start() else { return };
+    let _warden = warden(&server.file);
     fails(&server.file, "format --seats 512", "enlarge that file system");
 }
 
@@ -119,7 +120,7 @@ fn a_refusal_does_not_hide_the_completion_before_it() {
 #[test]
 fn a_write_to_a_fresh_page_fails_no_other_write() {
     let Some(mut server) = Cramped::start() else { return };
-    succeeds(&server.file, "format --seats 16");
+    format(&server.file, "format --seats 16");
     let mut holder = Holder::new(&server.pool, "holder", 64);
     let is_written = |at: usize| at % 8 != 3;
     for (_, page) in holder.pages.iter_mut().enumerate().filter(|(at, _)| is_written(*at)) {
@@ -149,7 +150,7 @@ fn a_write_to_a_fresh_page_fails_no_other_write() {
 fn appends_and_repairs_go_to_the_servers_that_have_memory() {
     let Some(mut server) = Cramped::start() else { return };
     let mut others = Vec::from_iter((0..3).map(|_| server.add_roomy()));
-    succeeds(&server.file, "format --seats 16");
+    format(&server.file, "format --seats 16");
     server.fill();
     let client = Arc::new(Client::open(&server.file).unwrap());
     let bytes = vec![7; 48 * CHUNK_LEN];
@@ -173,8 +174,8 @@ fn appends_and_repairs_go_to_the_servers_that_have_memory() {
 fn a_seal_whose_table_cannot_grow_is_refused_and_does_not_time_out() {
     let Some(mut server) = Cramped::start() else { return };
     let geometry = Geometry::new(8_192).with_seats(16).with_parcel_slots(64).with_usual_annexes();
+    let _warden = warden(&server.file);
     admin::format(&server.pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
-    let _warden = keelring_harness::Warden::start(&server.pool);
     let mut holder = Holder::new(&server.pool, "holder", 100);
     let group = holder.client.join_group("job", TIMEOUT).unwrap();
     holder.pages.iter_mut().for_each(|page| page.write(0, &[1; 4096]).unwrap());

@@ -14,9 +14,7 @@ const KEEP: Duration = Duration::from_secs(600);
 const PAGES: u32 = 16_384;
 
 fn start_warden(cluster: &Cluster) -> Process {
-    let file = cluster.pool_file();
-    let line = format!("warden --dir {}", file.with_file_name("warden").display());
-    fixture::start(fixture::command(&file, &line)).0
+    fixture::warden(&cluster.pool_file())
 }
 
 fn start(servers: usize) -> (Cluster, Process, Client) {
@@ -166,9 +164,7 @@ fn nobody_says_that_no_copy_is_lacking_before_a_leader_has_counted() {
     cluster.kill(1);
     assert_eq!(count(), None);
 
-    let dir = file.with_file_name("warden");
-    let line = format!("warden --dir {} --metrics 127.0.0.1:0", dir.display());
-    let (_warden, said) = fixture::start(fixture::command(&file, &line));
+    let (_warden, said) = fixture::start(fixture::command(&file, "warden --metrics 127.0.0.1:0"));
     let metric = || {
         let page = fixture::scrape(&said);
         let line = page.lines().find(|it| it.starts_with("keelring_parcels_lacking_a_copy"))?;

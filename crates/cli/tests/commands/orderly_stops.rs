@@ -9,7 +9,7 @@ use keelring::{Client, Options, Transport, admin};
 use keelring_harness::{Process, Site, Warden};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
+use crate::fixture::{format, KEELRING, command, eventually, fails, start, succeeds};
 
 fn stop(mut node: Process) {
     kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
@@ -47,7 +47,7 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     };
 
     let node = start(command(&file, &line)).0;
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let (mut warden, client) =
         (Warden::start(pool), Client::connect(pool, Options::default()).unwrap());
     let parcel =
@@ -105,7 +105,7 @@ fn a_copy_of_a_running_node_is_not_served_in_a_namespace_that_has_missed_a_later
                 .map(|it| (fs::read(&it).unwrap(), it))
         };
         let node = start(command(&file, &line)).0;
-        succeeds(&file, "format --seats 16");
+        format(&file, "format --seats 16");
         let first = copy();
         stop(node);
 
@@ -163,7 +163,7 @@ fn a_rescued_region_and_a_refused_start_keep_their_stop() {
     let (pool, file, region) = (&site.pool, site.pool_file(), folder.path().join("region"));
     let line = format!("memnode --server 0 --size 16TiB --region {}", region.display());
     let node = start(contained(&file, &line)).0;
-    succeeds(&file, "format --seats 16 --pages 1024");
+    format(&file, "format --seats 16 --pages 1024");
     let _warden = Warden::start(pool);
     let client = Client::connect(pool, Options::default()).unwrap();
     client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
@@ -188,7 +188,7 @@ fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
     let flags = format!("--region {} --ends-with-pod {}", region.display(), pod.display());
     let line = format!("memnode --server 0 --size 8MiB {flags}");
     let node = start(command(&file, &line)).0;
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let mut warden = Warden::start(pool);
     let client = Client::connect(pool, Options::default()).unwrap();
     client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
@@ -253,7 +253,7 @@ fn a_new_pool_is_formatted_after_its_containers_have_restarted() {
     let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
     stop(start(contained(&site.pool_file(), &line)).0);
     let _node = start(contained(&site.pool_file(), &line));
-    succeeds(&site.pool_file(), "format --seats 16");
+    format(&site.pool_file(), "format --seats 16");
     Client::connect(&site.pool, Options::default()).unwrap();
 }
 
@@ -272,7 +272,7 @@ fn return_on_a_snapshot(region: &Path, snapshot: impl FnOnce(), restore: impl Fn
         stop(node);
     };
     let node = start(command(&file, &line)).0;
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     stop(node);
     // A plain restart raises no doubt, even with mounts of its own.
     serve_apart("--mount", &[]);
@@ -313,7 +313,7 @@ fn doctor_advises_no_stop_that_would_lose_the_region() {
     let (file, region) = (site.pool_file(), folder.path().join("region"));
     let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
     let node = start(command(&file, &line)).0;
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let copy = region.with_added_extension("copy");
     fs::copy(&region, &copy).unwrap();
     fs::rename(&copy, &region).unwrap();

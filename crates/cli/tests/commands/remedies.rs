@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring::Page;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::fixture::{Holder, PAGES, cluster, command, fails, governed, spec, succeeds, tamper};
+use crate::fixture::{Holder, PAGES, command, fails, governed, spec, succeeds, tamper};
 
 /// The format that `line` advises for server 1.
 fn advised_format(file: &Path, line: &str) -> String {
@@ -17,7 +17,7 @@ fn advised_format(file: &Path, line: &str) -> String {
 
 #[test]
 fn the_advised_format_spares_the_other_servers() {
-    let cluster = cluster(&spec(3));
+    let cluster = governed(&spec(3));
     let file = cluster.pool_file();
     // These damage the header's checksum, its version, and its magic.
     for at in [30, 8, 0] {
@@ -31,7 +31,7 @@ fn the_advised_format_spares_the_other_servers() {
 
 #[test]
 fn a_refused_format_of_all_servers_says_what_force_would_cost() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let holder = Holder::new(cluster.pool(), "holder", PAGES as usize + 1);
     fails(&cluster.pool_file(), "format --seats 16", "--force alone destroys the whole pool");
     assert!(holder.pages.iter().all(Page::is_held));

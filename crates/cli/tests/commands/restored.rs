@@ -12,7 +12,7 @@ use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{
+use crate::fixture::{warden, 
     Holder, KEELRING, cluster, command, eventually, fails, spec, start, succeeds, tamper,
 };
 
@@ -76,11 +76,13 @@ fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
     let directory = TempDir::new_in("/dev/shm").unwrap();
     let [file, region, witness] =
         ["pool.toml", "r", "r.witness"].map(|it| directory.path().join(it));
-    let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
+    let mut pool = Pool::new("tide", vec![free_address(None).unwrap()]);
+    pool.wardens.addresses.insert(free_address(None).unwrap());
     pool.save(&file).unwrap();
     let line = format!("memnode --server 0 --size 32MiB --region {}", region.display());
     let mut node = start(command(&file, &line)).0;
-    succeeds(&file, "format --seats 16");
+    let _warden = warden(&file);
+succeeds(&file, "format --seats 16");
     let (mut holder, written) = (Holder::new(&pool, "holder", 1024), vec![7; 1024 * PAGE_SIZE]);
     eventually(|| holder.client.write_pages(&mut holder.pages, &written).ok());
 

@@ -12,8 +12,8 @@ use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{
-    Holder, TIMEOUT, cluster, command, eventually, fails, json, spec, start, succeeds, tamper,
+use crate::fixture::{format, governed, lose_logs, warden, 
+    Holder, TIMEOUT, command, eventually, fails, json, spec, start, succeeds, tamper,
 };
 
 /// The process ids and command lines of a process's children.
@@ -94,7 +94,7 @@ fn a_pool_set_up_by_hand_survives_a_restart() {
     let memnode = format!("memnode --server 0 --size 1GiB --region {}", region.display());
     let (mut node, line) = start(command(&file, &memnode));
     assert_eq!(line, format!("listening on {address}"));
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let pages = json(&file, "audit")["servers"][0]["free"].as_u64().unwrap();
     assert!((250_000..262_144).contains(&pages), "{pages} pages fill a GiB, with the metadata");
 
@@ -108,7 +108,7 @@ fn a_pool_set_up_by_hand_survives_a_restart() {
 }
 
 #[test]
-fn only_a_new_pool_file_founds_a_pool_without_force() {
+fn no_copy_of_the_pool_file_begins_a_second_pool() {
     let directory = TempDir::new_in("/dev/shm").unwrap();
     let [file, copy, by_hand] =
         ["pool.toml", "copy.toml", "by-hand.toml"].map(|name| directory.path().join(name));
@@ -119,25 +119,39 @@ fn only_a_new_pool_file_founds_a_pool_without_force() {
         start(node).0
     };
     succeeds(&file, &format!("init {address}"));
-    let note = |file: &std::path::Path| file.with_added_extension("unformatted");
-    std::fs::copy(&file, &copy).and_then(|_| std::fs::copy(note(&file), note(&copy))).unwrap();
-    std::fs::write(&by_hand, std::fs::read_to_string(&file).unwrap().replace("id =", "#")).unwrap();
+    fs::copy(&file, &copy).unwrap();
+    fs::write(&by_hand, fs::read_to_string(&file).unwrap().replace("id =", "#")).unwrap();
     let node = serve("first");
-    succeeds(&file, "format --seats 16");
-    drop(node);
+    format(&file, "format --seats 16");
 
-    let _blank = serve("second");
-    for outdated in [&copy, &by_hand, &file] {
-        fails(outdated, "format --seats 16", "the file is not new");
-        fails(outdated, "format --server 0 --seats 16", "the file is not new");
-    }
-    succeeds(&file, "format --seats 16 --new");
+    lose_logs(&file);
+    let _warden = warden(&file);
+    let all_refuse = |hint| {
+        for outdated in [&copy, &by_hand, &file] {
+            for flags in ["", " --server 0", " --force"] {
+                fails(outdated, &format!("format --seats 16{flags}"), hint);
+            }
+        }
+    };
+    all_refuse("keelring recover");
+    drop(node);
+    all_refuse("server 0");
+    let node = serve("first");
+    succeeds(&file, "recover");
+
+    // The wardens record a format on another path as the same pool's, and so refuse the first region.
+    drop(node);
+    let node = serve("second");
     succeeds(&copy, "format --seats 16");
+    drop(node);
+    let _first = serve("first");
+    let grab = Client::open(&file).and_then(|it| it.grab_within(TIMEOUT / 10).map(drop));
+    assert!(grab.is_err(), "the replaced region lends");
 }
 
 #[test]
 fn format_spares_a_pool_in_use_unless_forced() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let (pool, file) = (cluster.pool(), cluster.pool_file());
     let mut holder = Holder::new(pool, "holder", 100);
     fails(&file, "format --seats 16", "--force");
@@ -149,7 +163,7 @@ fn format_spares_a_pool_in_use_unless_forced() {
 
 #[test]
 fn format_touches_no_server_unless_all_are_fit() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let header = |pool: &Pool| tamper(pool, 0, |batch| batch.read(0, FORMAT_WORD as usize + 8));
     let (before, file) = (header(cluster.pool()), cluster.pool_file());
     fails(&file, "format --pages 1000000", "larger --size");
@@ -165,7 +179,7 @@ fn format_touches_no_server_unless_all_are_fit() {
 fn an_interrupted_format_is_refused_until_it_is_repeated() {
     // At this latency a format's last WRITE comes long after its first.
     let cluster =
-        cluster(&PoolSpec { latency_us: Some(100_000), pages_per_server: 1 << 22, ..spec(1) });
+        governed(&PoolSpec { latency_us: Some(100_000), pages_per_server: 1 << 22, ..spec(1) });
     let (pool, file) = (cluster.pool(), cluster.pool_file());
     let format = Process::spawn(command(&file, "format --seats 16")).unwrap();
     eventually(|| {

@@ -1,13 +1,14 @@
 //! A node serves another region at its usual path, with or without proof that the real one is gone.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use keelring::{Client, Options, Transport, admin};
 use keelring_harness::{Process, Site, Warden};
 
 use crate::exhaustion::{allows_private_mounts, shell};
-use crate::fixture::{Holder, command, eventually, fails, start, succeeds};
+use crate::fixture::{await_wait, format, lose_logs, warden, Holder, command, eventually, fails, start, succeeds};
 
 /// Each server's pod before and after, if its node states that the region ends with it.
 const PODS: [[Option<&str>; 2]; 5] = [
@@ -36,7 +37,7 @@ fn only_a_new_pod_is_formatted_and_every_late_volume_keeps_its_region() {
     };
     let serve_all = |turn| Vec::from_iter((0..PODS.len()).map(|server| serve(server, turn)));
     let (nodes, _steady) = (serve_all(0), serve(PODS.len(), 0));
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let _warden = Warden::start(pool);
     let client = Client::connect(pool, Options::default()).unwrap();
     let group = client.join_group("job", Duration::from_secs(600)).unwrap();
@@ -67,6 +68,12 @@ fn only_a_new_pod_is_formatted_and_every_late_volume_keeps_its_region() {
     }
 }
 
+/// Has a warden with an empty disk begin another pool of the same name, on a blank region.
+fn begin_pool(file: &Path) -> String {
+    lose_logs(file);
+    format(file, "format --seats 16")
+}
+
 /// The one server of a pool, whose node serves whichever volume lies at its path.
 struct Volumes(Site);
 
@@ -75,11 +82,8 @@ impl Volumes {
         Volumes(Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap())
     }
 
-    fn warden(&self) -> keelring_harness::Process {
-        let file = self.0.pool_file();
-        let mut warden = command(&file, "warden --listen 127.0.0.1:0 --dir");
-        warden.arg(file.with_file_name("state"));
-        start(warden).0
+    fn warden(&self) -> Process {
+        warden(&self.0.pool_file())
     }
 
     fn put_under_a_warden(&self) {
@@ -117,8 +121,8 @@ impl Volumes {
 fn a_node_refuses_the_older_region_that_its_volume_has_hidden() {
     let volumes = Volumes::new();
     let file = volumes.0.pool_file();
-    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
-    volumes.serve("real", || succeeds(&file, "format --new --seats 16"));
+    volumes.serve("hidden", || format(&file, "format --seats 16"));
+    volumes.serve("real", || begin_pool(&file));
     volumes.mount("hidden", |line| {
         let mut node = Process::spawn(command(&file, line)).unwrap();
         eventually(|| node.child().try_wait().unwrap());
@@ -132,12 +136,12 @@ fn a_node_refuses_the_older_region_that_its_volume_has_hidden() {
 }
 
 #[test]
-fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
+fn an_earlier_pool_under_a_late_volume_costs_no_page_and_no_parcel() {
     let volumes = Volumes::new();
     let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
-    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
+    volumes.serve("hidden", || format(&file, "format --seats 16"));
     let (_warden, holder, parcel) = volumes.serve("real", || {
-        succeeds(&file, "format --new --seats 16");
+        begin_pool(&file);
         let (warden, holder) = (Warden::start(pool), Holder::new(pool, "holder", 1));
         let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();
         let parcel = group.put(b"", b"precious").unwrap();
@@ -154,42 +158,53 @@ fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
 }
 
 #[test]
-fn wardens_that_start_beside_an_older_founding_wait_for_the_late_volume() {
+fn wardens_that_start_beside_an_earlier_pool_wait_for_the_late_volume() {
     let volumes = Volumes::new();
     let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
-    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
+    volumes.serve("hidden", || format(&file, "format --seats 16"));
     volumes.serve("real", || {
-        succeeds(&file, "format --seats 16 --force");
+        begin_pool(&file);
         volumes.put_under_a_warden();
     });
     volumes.serve_with("hidden", " --assume-current", || {
         let _warden = volumes.warden();
-        eventually(|| admin::troubles(pool).ok()?.wait.filter(|it| it.contains("a newer map")));
+        await_wait(pool, "[0] may know more");
         fails(&file, "limit 111", "");
     });
     volumes.serve("real", || volumes.put_under_a_warden());
 }
 
 #[test]
-fn wardens_take_a_later_founding_whose_node_has_restarted() {
+fn wardens_take_a_later_pool_whose_node_has_restarted_only_by_a_recovery() {
     let volumes = Volumes::new();
     let file = volumes.0.pool_file();
     volumes.serve("first", || {
-        succeeds(&file, "format --seats 16");
+        format(&file, "format --seats 16");
         volumes.put_under_a_warden();
     });
-    volumes.serve("second", || succeeds(&file, "format --seats 16 --force"));
-    volumes.serve("second", || volumes.put_under_a_warden());
+    let (state, earlier) = (volumes.0.state_dir(), file.with_file_name("earlier"));
+    fs::rename(&state, &earlier).unwrap();
+    volumes.serve("second", || format(&file, "format --seats 16"));
+    lose_logs(&file);
+    fs::rename(earlier, state).unwrap();
+    volumes.serve("second", || {
+        let warden = volumes.warden();
+        await_wait(&volumes.0.pool, "[0] may know more");
+        succeeds(&file, "recover");
+        drop(warden);
+        volumes.put_under_a_warden();
+    });
 }
 
 #[test]
-fn a_holder_rejoins_a_pool_that_is_founded_on_another_path() {
+fn a_holder_rejoins_a_pool_that_begins_again_on_another_path() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
     let file = site.pool_file();
     let found = |name| {
         let mut node = command(&file, "memnode --server 0 --size 8MiB --region");
         node.arg(site.region(0).with_added_extension(name));
-        (start(node), succeeds(&file, "format --seats 16 --force"))
+        fs::create_dir_all(site.state_dir()).unwrap();
+(start(node), begin_pool(&file))
     };
     let (first, holder) = (found("first"), Holder::new(&site.pool, "holder", 1));
     drop(first);
@@ -211,7 +226,7 @@ fn a_region_that_was_moved_is_formatted_after_a_reboot() {
         start(node).0
     };
     let node = serve(&first, "one");
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let _warden = Warden::start(pool);
     let client = Client::connect(pool, Options::default()).unwrap();
     client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
@@ -253,7 +268,7 @@ fn a_machine_with_the_same_machine_id_is_another_place() {
         [0, 1].map(|server| serve_on_host(&site, server, hosts[server], &flags))
     };
     let nodes = serve_all(["mem0", "mem1"], "one");
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let _warden = Warden::start(pool);
     eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
     drop(nodes);
@@ -288,7 +303,7 @@ fn a_node_without_a_card_is_formatted_in_another_boot_only_if_its_machine_is_uni
         })
     };
     let nodes = serve_all(1);
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let _warden = Warden::start(pool);
     eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
     drop(nodes);
@@ -318,7 +333,7 @@ fn an_original_is_refused_once_the_wardens_have_met_its_copy() {
     };
     fs::create_dir(&here).and_then(|()| fs::create_dir(&there)).unwrap();
     let (node, _other) = (serve_here(""), serve_on_host(&site, 1, "other", ""));
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let _warden = Warden::start(pool);
     let connect = || Client::connect(pool, Options::default()).unwrap();
     let client = connect();

@@ -9,11 +9,12 @@ use keelring::{Busy, Client, Error, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
-use crate::fixture::{
+use crate::fixture::{await_wait, 
     await_adoption, command, eventually, fails, json, scrape, start, succeeds, tamper,
 };
 
 const FORMAT: &str = "format --pages 1024 --seats 16";
+const OTHER_HISTORY: &str = "an earlier or later pool of this name";
 
 /// Memory nodes for pools that `keelring init` makes.
 struct Machines {
@@ -44,6 +45,7 @@ impl Machines {
     fn replace_a_region(&self) -> (PathBuf, [Process; 2]) {
         let file = self.init("pool.toml", 2);
         let (old, other) = (self.node(&file, 0, "old"), self.node(&file, 1, "other"));
+        let _warden = start_warden(&file, "warden");
         succeeds(&file, FORMAT);
         drop(old);
         let new = self.node(&file, 0, "new");
@@ -52,11 +54,25 @@ impl Machines {
     }
 }
 
-/// Starts a warden with a directory of this name, and waits until it has adopted the pool.
+/// Starts a warden with a directory of this name.
+fn start_warden(file: &Path, name: &str) -> Process {
+    start(command(file, &format!("warden --dir {}", file.with_file_name(name).display()))).0
+}
+
+/// The same, and waits until every server has its map.
 fn warden(file: &Path, name: &str) -> Process {
-    let line = format!("warden --dir {}", file.with_file_name(name).display());
-    let warden = start(command(file, &line)).0;
-    await_adoption(&Pool::load(file).unwrap());
+    let warden = start_warden(file, name);
+    let pool = Pool::load(file).unwrap();
+    eventually(|| keelring::admin::decided_settings(&pool).ok());
+    await_adoption(&pool);
+    warden
+}
+
+/// Has a warden with an empty directory of this name begin a pool on blank regions.
+#[track_caller]
+fn begin_pool(file: &Path, name: &str) -> Process {
+    let warden = start_warden(file, name);
+    succeeds(file, FORMAT);
     warden
 }
 
@@ -72,8 +88,9 @@ fn lends(file: &Path) -> bool {
 }
 
 /// Starts a warden, and waits until its metrics call server 0 down and server 1 up.
-fn warden_that_raises_the_alert(file: &Path) -> Process {
-    let (warden, line) = start(command(file, "warden --metrics 127.0.0.1:0"));
+fn warden_that_raises_the_alert(file: &Path, name: &str) -> Process {
+    let line = format!("warden --metrics 127.0.0.1:0 --dir {}", file.with_file_name(name).display());
+    let (warden, line) = start(command(file, &line));
     eventually(|| {
         let page = scrape(&line);
         let up = page.lines().filter(|line| line.starts_with("keelring_server_up{"));
@@ -92,7 +109,7 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
         fails(&file, line, "replaced by a later format");
     }
     // `top` shows the view from which the metrics are made.
-    warden_that_raises_the_alert(&file);
+    warden_that_raises_the_alert(&file, "warden");
 }
 
 #[test]
@@ -114,8 +131,7 @@ fn nor_is_a_region_that_was_replaced_with_another_copy_of_the_pool_file() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let (old, mut other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     let copy = file.with_extension("copy");
     fs::copy(&file, &copy).unwrap();
     drop(old);
@@ -132,8 +148,7 @@ fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again()
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let (other, old) = (machines.node(&file, 0, "other"), machines.node(&file, 1, "old"));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     drop(old);
     let new = machines.node(&file, 1, "new");
     succeeds(&file, "server drain 1");
@@ -175,6 +190,7 @@ fn a_region_that_was_replaced_does_not_answer_for_a_drain() {
 fn a_region_that_was_replaced_is_formatted_only_by_force() {
     let machines = Machines::new();
     let (file, [new, _other]) = machines.replace_a_region();
+    let _warden = warden(&file, "warden");
     drop(new);
     let _old = machines.node(&file, 0, "old");
     fails(&file, &format!("{FORMAT} --server 0"), "replaced by a later format");
@@ -186,8 +202,7 @@ fn force_alone_removes_a_server_only_if_its_own_node_shows_the_loss() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let (_other, mut own) = (machines.node(&file, 0, "other"), machines.node(&file, 1, "own"));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     succeeds(&file, "server drain 1");
     own.pause();
     fails(&file, "server remove 1 --force", "add --stopped");
@@ -210,12 +225,11 @@ fn a_namesake_is_neither_used_nor_formatted_nor_added() {
     let ids = [&trial, &file].map(|file| Pool::load(file).unwrap().id);
     assert!(ids[0] != ids[1] && !ids.contains(&0), "{ids:?}");
     let node = machines.node(&trial, 0, "trial");
-    succeeds(&trial, FORMAT);
+    begin_pool(&trial, "trial-warden");
     drop(node);
 
     let (own, _other) = (machines.node(&file, 0, "own"), machines.node(&file, 1, "other"));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     drop(own);
     let stray = machines.node(&file, 0, "trial");
     for line in ["status", FORMAT] {
@@ -229,22 +243,24 @@ fn a_namesake_is_neither_used_nor_formatted_nor_added() {
 }
 
 #[test]
-fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding() {
+fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_history() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let found = |regions: [&str; 2]| {
         let nodes = [0, 1].map(|machine| machines.node(&file, machine, regions[machine]));
-        succeeds(&file, &format!("{FORMAT} --force"));
+        begin_pool(&file, &format!("{}-warden", regions[0]));
         nodes
     };
     drop(found(["trial-0", "trial-1"]));
     let [own, _other] = found(["own-0", "own-1"]);
+    let leader = warden(&file, "own-0-warden");
     drop(own);
     let stray = machines.node(&file, 0, "trial-0");
     for line in ["status", "audit", "doctor", FORMAT] {
-        fails(&file, line, "another founding");
+        fails(&file, line, OTHER_HISTORY);
     }
-    let _warden = warden_that_raises_the_alert(&file);
+    drop(leader);
+    let _warden = warden_that_raises_the_alert(&file, "own-0-warden");
     drop(stray);
     let (_own, _stray) = (machines.node(&file, 0, "own-0"), machines.node(&file, 2, "trial-1"));
     let add = format!("server add {} --pages 1024", machines.addresses[2]);
@@ -253,18 +269,20 @@ fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding() {
 }
 
 #[test]
-fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
+fn a_forced_format_gives_the_wardens_a_pool_that_was_begun_on_other_paths() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let nodes = |name| [0, 1].map(|at| machines.node(&file, at, &format!("{name}{at}")));
     let old = nodes("old");
-    succeeds(&file, FORMAT);
-    let mut warden = warden(&file, "warden");
+    let mut warden = begin_pool(&file, "warden");
     succeeds(&file, "limit 7");
     warden.pause();
     drop(old);
     let new = nodes("new");
-    succeeds(&file, &format!("{FORMAT} --force"));
+    let (mut other, other_file) = (Pool::load(&file).unwrap(), file.with_extension("other"));
+    other.wardens.addresses = [free_address(None).unwrap()].into();
+    other.save(&other_file).unwrap();
+    begin_pool(&other_file, "other-warden");
     // After a restart, these regions look like any strays.
     drop(new);
     let _new = nodes("new");
@@ -277,13 +295,14 @@ fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
 }
 
 #[test]
-fn no_pool_is_founded_beside_a_server_that_refuses_the_key() {
+fn no_pool_begins_beside_a_server_that_refuses_the_key() {
     let machines = Machines::new();
     let (file, rekeyed) = (machines.init("pool.toml", 2), machines.init("rekeyed.toml", 2));
     let (first, _other) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "other"));
-    succeeds(&file, FORMAT);
+    begin_pool(&file, "warden");
     drop(first);
     let _blank = machines.node(&rekeyed, 0, "blank");
+    let _warden = start_warden(&rekeyed, "rekeyed-warden");
     for force in ["", " --force"] {
         fails(&rekeyed, &format!("{FORMAT} --server 0{force}"), "has another key");
     }
@@ -291,22 +310,24 @@ fn no_pool_is_founded_beside_a_server_that_refuses_the_key() {
 }
 
 #[test]
-fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
+fn a_new_pool_from_an_older_file_does_not_hide_a_server_that_was_added() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 1);
     let (first, _added) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "added"));
-    succeeds(&file, FORMAT);
-    let lost_warden = warden(&file, "lost");
+    let lost_warden = begin_pool(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop(first);
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, &format!("{FORMAT} --force"));
+    begin_pool(&older, "new");
 
-    fails(&file, "status", "another founding");
-    let _warden = warden(&file, "lost");
+    fails(&file, "status", OTHER_HISTORY);
+    let _warden = start_warden(&file, "lost");
+    await_wait(&Pool::load(&file).unwrap(), "[0] may know more");
+    succeeds(&file, "recover");
+    succeeds(&file, &format!("{FORMAT} --server 0 --force"));
     assert_eq!(json(&older, "status")["servers"][1]["address"], *machines.addresses[1]);
     succeeds(&older, "status");
 }
@@ -320,12 +341,11 @@ fn member_of_the_job(file: &Path) -> (Client, keelring::Group) {
 }
 
 #[test]
-fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_server() {
+fn a_new_pool_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_server() {
     let machines = Machines::new();
     let (file, [_, healthy, third]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
-    succeeds(&file, FORMAT);
-    let lost_warden = warden(&file, "lost");
+    let lost_warden = begin_pool(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {healthy} --pages 1024"));
@@ -335,13 +355,12 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
     drop((job, writer, first, added));
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, &format!("{FORMAT} --force"));
-    let _warden = warden(&older, "new");
+    let _warden = begin_pool(&older, "new");
     succeeds(&older, &format!("server add {third} --pages 1024"));
 
     let expect_no_answer = || {
         let (client, job) = member_of_the_job(&file);
-        // By then the client uses every server that the new founding has.
+        // By then the client uses every server that the new pool has.
         std::thread::sleep(Duration::from_secs(1));
         let read = client.read_parcel(&parcel, 0, &mut [0; 4]).map(drop);
         for outcome in [job.list().map(drop), read, job.close()] {
@@ -355,19 +374,18 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
 }
 
 #[test]
-fn status_and_audit_report_a_server_that_the_founding_has_never_heard_of() {
+fn status_and_audit_report_a_server_that_a_new_pool_has_never_heard_of() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 1);
     let [first, _added] = [0, 1].map(|at| machines.node(&file, at, &at.to_string()));
-    succeeds(&file, FORMAT);
-    let lost_warden = warden(&file, "lost");
+    let lost_warden = begin_pool(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop((first, _added));
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, &format!("{FORMAT} --force"));
+    begin_pool(&older, "new");
     for line in ["status", "audit"] {
         fails(&file, line, "server 1 is in the pool file, but not in the pool");
         succeeds(&older, line);
@@ -375,12 +393,11 @@ fn status_and_audit_report_a_server_that_the_founding_has_never_heard_of() {
 }
 
 #[test]
-fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding() {
+fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_pool() {
     let machines = Machines::new();
     let (file, [_, earlier, healthy]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [first, second, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
-    succeeds(&file, FORMAT);
-    let lost_warden = warden(&file, "lost");
+    let lost_warden = begin_pool(&file, "lost");
     succeeds(&file, &format!("server add {earlier} --pages 1024"));
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
@@ -390,8 +407,7 @@ fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding
     drop((first, second));
     let _blank = [0, 1].map(|at| machines.node(&file, at, &format!("blank{at}")));
     drop(lost_warden);
-    succeeds(&older, &format!("{FORMAT} --force"));
-    let _warden = warden(&older, "new");
+    let _warden = begin_pool(&older, "new");
 
     // The last command adds the earlier machine as a new one, which must not get the number either.
     for line in ["drain 1", "remove 1", &format!("add {earlier} --pages 1024")] {
@@ -407,8 +423,7 @@ fn a_client_whose_file_has_an_added_server_lists_after_that_server_was_replaced(
     let machines = Machines::new();
     let (file, [_, second, third]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [_first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     succeeds(&file, &format!("server add {second} --pages 1024"));
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
@@ -435,8 +450,7 @@ fn ending_a_group_spares_a_namesake_in_a_region_that_the_pool_refuses() {
     };
     let found = |regions: [&str; 2]| {
         let nodes = nodes(regions);
-        succeeds(&file, &format!("{FORMAT} --force"));
-        let (warden, client) = (warden(&file, &format!("{}-warden", regions[0])), connect());
+        let (warden, client) = (begin_pool(&file, &format!("{}-warden", regions[0])), connect());
         join(&client, "job").put(b"", &[7; 1025 * 4096]).unwrap();
         assert!(has_group());
         (warden, nodes)
@@ -445,7 +459,6 @@ fn ending_a_group_spares_a_namesake_in_a_region_that_the_pool_refuses() {
     let (_warden, [own, _other]) = found(["trial-0", "trial-1"]);
     drop(own);
     let _stray = machines.node(&file, 0, "real-0");
-    // The stray's roll may name a later era, and the warden then decides nothing at all.
     for _ in 0..2 {
         fails(&file, "group end job --yes", "error");
         assert!(has_group());
@@ -457,8 +470,7 @@ fn an_old_address_does_not_name_the_machine_that_has_its_number() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let _nodes = [0, 1, 2].map(|machine| machines.node(&file, machine, &machine.to_string()));
-    succeeds(&file, FORMAT);
-    let _warden = warden(&file, "warden");
+    let _warden = begin_pool(&file, "warden");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     let [_, gone, new] = &machines.addresses;
@@ -477,9 +489,8 @@ fn an_old_address_does_not_name_the_machine_that_has_its_number() {
 fn a_pool_file_changes_the_route_to_an_added_server() {
     let machines = Machines::new();
     let (file, [_, first, moved]) = (machines.init("pool.toml", 1), &machines.addresses);
-    let (_founder, added) = (machines.node(&file, 0, "founder"), machines.node(&file, 1, "added"));
-    succeeds(&file, FORMAT);
-    let leader = warden(&file, "warden");
+    let (_first, added) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "added"));
+    let leader = begin_pool(&file, "warden");
     succeeds(&file, &format!("server add {first} --pages 1024"));
     succeeds(&file, "server drain 0");
     let (client, job) = member_of_the_job(&file);
@@ -500,9 +511,8 @@ fn a_pool_file_changes_the_route_to_an_added_server() {
 fn a_changed_route_ends_with_its_server() {
     let machines = Machines::new();
     let (file, [_, first, moved]) = (machines.init("pool.toml", 1), &machines.addresses);
-    let (_founder, added) = (machines.node(&file, 0, "founder"), machines.node(&file, 1, "added"));
-    succeeds(&file, FORMAT);
-    let leader = warden(&file, "warden");
+    let (_first, added) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "added"));
+    let leader = begin_pool(&file, "warden");
     let add = format!("server add {first} --pages 1024");
     succeeds(&file, &add);
     let rerouted = file.with_file_name("rerouted.toml");
@@ -530,8 +540,7 @@ fn doctor_fails_for_a_server_that_only_the_leader_cannot_reach() {
     let machines = Machines::new();
     let (file, [_, first, moved]) = (machines.init("pool.toml", 2), &machines.addresses);
     let (_steady, node) = (machines.node(&file, 0, "steady"), machines.node(&file, 1, "moving"));
-    succeeds(&file, FORMAT);
-    let leader = warden(&file, "warden");
+    let leader = begin_pool(&file, "warden");
     drop(node);
     fs::write(&file, fs::read_to_string(&file).unwrap().replace(first, moved)).unwrap();
     let _node = machines.node(&file, 2, "moving");

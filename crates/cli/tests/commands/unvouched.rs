@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelring::{Client, Options, Transport};
 use keelring_harness::{Site, Warden};
 
-use crate::fixture::{Holder, command, eventually, start, succeeds};
+use crate::fixture::{format, Holder, command, eventually, start, succeeds};
 
 #[test]
 fn nodes_that_have_all_restarted_serve_only_their_holders_until_a_leader_confirms_them() {
@@ -18,7 +18,7 @@ fn nodes_that_have_all_restarted_serve_only_their_holders_until_a_leader_confirm
             start(node).0
         };
         let nodes = Vec::from_iter((0..servers).map(serve));
-        succeeds(&file, "format --seats 16");
+        format(&file, "format --seats 16");
         let (mut warden, mut holder) = (Warden::start(pool), Holder::new(pool, "holder", 1));
         holder.pages[0].write(0, b"rows").unwrap();
         let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();
@@ -53,7 +53,7 @@ fn a_region_that_was_assumed_current_lends_only_once_the_leader_has_told_the_oth
         start(node).0
     };
     let (node, other) = (serve(0, &[]), serve(1, &[]));
-    succeeds(&file, "format --seats 16");
+    format(&file, "format --seats 16");
     let (mut warden, mut holder) = (Warden::start(pool), Holder::new(pool, "holder", 3000));
     let page = holder.pages.iter_mut().find(|it| it.server() == 0).unwrap();
     page.write(0, b"rows").unwrap();

@@ -10,11 +10,7 @@ use keelring_harness::{NEW_POD, Process, Site, free_address};
 use keelring_lab::workload::PoolSpec;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
-
-fn warden(pool_file: &Path) -> Process {
-    start(command(pool_file, "warden")).0
-}
+use crate::fixture::{await_wait, format, lose_logs, warden, Holder, cluster, command, eventually, fails, spec, start, succeeds};
 
 /// Waits until `doctor` says all of this about the wardens.
 #[track_caller]
@@ -184,7 +180,7 @@ fn directories(pool_file: &Path) -> Vec<PathBuf> {
 }
 
 /// The log of the pool's only warden.
-fn log(pool_file: &Path) -> PathBuf {
+pub fn log(pool_file: &Path) -> PathBuf {
     let mut files = directories(pool_file)[0].read_dir().unwrap().map(|it| it.unwrap().path());
     files.find(|it| it.extension().unwrap() == "redb").unwrap()
 }
@@ -195,10 +191,12 @@ fn a_lone_warden_leads_again_after_its_log_is_lost_or_damaged() {
     let file = cluster.pool_file();
     let lead = || {
         let _warden = warden(&file);
-        doctor_says(&file, &["voters up: 1 of 1"]);
+        doctor_says(&file, &["voters up: 1 of 1", "keelring recover"]);
+        succeeds(&file, "recover");
+        assert!(succeeds(&file, "limit 222 --client other").contains("111"));
     };
-    lead();
-    std::fs::remove_dir_all(state(&file)).unwrap();
+    set_limit(&file, 111);
+    lose_logs(&file);
     lead();
     let log = log(&file);
     std::fs::write(&log, [0x5a; 9000]).unwrap();
@@ -217,7 +215,7 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     let (file, region) = (site.pool_file(), site.region(0));
     let node_line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
     let mut node = start(command(&file, &node_line)).0;
-    format(&file);
+    format(&file, "format --seats 16");
     set_limit(&file, 111);
     let log = log(&file);
     let old = std::fs::read(&log).unwrap();
@@ -229,7 +227,8 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     fails(&file, "status", "--assume-current");
     let _warden = self::warden(&file);
     eventually(|| admin::geometry(&site.pool, 0).ok());
-    doctor_says(&file, &["voters up: 1 of 1"]);
+    doctor_says(&file, &["voters up: 1 of 1", "[0] know of decisions", "keelring recover"]);
+    succeeds(&file, "recover");
     succeeds(&file, "server rack 0 east");
     let limits = succeeds(&file, "limit");
     assert!(limits.contains("222"), "{limits}");
@@ -246,14 +245,14 @@ fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
     };
     let in_a_pod = format!(" --ends-with-pod {NEW_POD}");
     let (first, mut second) = (node(0, &in_a_pod), node(1, ""));
-    format(&file);
+    format(&file, "format --seats 16");
     set_limit(&file, 111);
     let log = log(&file);
     let old = std::fs::read(&log).unwrap();
     stop_in_doubt(&mut second, &site.region(1));
     second = node(1, " --assume-current");
     set_limit(&file, 222);
-    std::fs::write(&log, old).unwrap();
+    std::fs::remove_file(&log).and_then(|()| std::fs::write(&log, old)).unwrap();
 
     drop(first);
     std::fs::remove_file(site.region(0)).unwrap();
@@ -263,9 +262,12 @@ fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
     let (mut warden, said) = (command(&file, "warden"), file.with_file_name("said"));
     warden.stderr(std::fs::File::create(&said).unwrap());
     let _warden = start(warden);
-    eventually(|| std::fs::read_to_string(&said).unwrap().find("[1] may have a newer map"));
+    eventually(|| std::fs::read_to_string(&said).unwrap().find("[1] may know more"));
+    fails(&file, "recover", "server 1");
     stop_in_doubt(&mut second, &site.region(1));
     let _second = node(1, " --assume-current");
+    await_wait(&site.pool, "[1] know of decisions");
+    succeeds(&file, "recover");
     eventually(|| admin::geometry(&site.pool, 0).ok());
     let limits = succeeds(&file, "limit");
     assert!(limits.contains("222"), "{limits}");
@@ -281,7 +283,7 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
         start(command(&file, &line)).0
     };
     let (_first, second) = (node(0), node(1));
-    format(&file);
+    format(&file, "format --seats 16");
     let warden = self::warden(&file);
     doctor_says(&file, &["voters up: 1 of 1"]);
     // The warden's own file keeps the gap that an earlier server of this number has left.
@@ -294,10 +296,10 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
 
     drop((warden, second));
     let _warden = self::warden(&own);
-    doctor_says(&file, &["[1] may have a newer map", "--force --stopped"]);
-    fails(&file, "limit 111", "[1] may have a newer map");
-    _ = command(&file, "server drain 1").output().unwrap();
-    succeeds(&file, "server remove 1 --force --stopped");
+    doctor_says(&file, &["[1] may know more", "keelring recover --lost"]);
+    fails(&file, "limit 111", "[1] may know more");
+    fails(&file, "recover", "--lost 1");
+    succeeds(&file, "recover --lost 1");
     eventually(|| admin::troubles(&site.pool).ok().filter(|it| it.wait.is_none()));
     succeeds(&file, "limit 111");
     succeeds(&file, "group accept-loss");
@@ -313,16 +315,11 @@ fn a_removal_that_cost_no_group_anything_flags_no_new_one_after_a_loss_of_the_di
     succeeds(&file, "server remove 1");
 
     drop(warden);
-    std::fs::remove_dir_all(state(&file)).unwrap();
+    lose_logs(&file);
     let _warden = self::warden(&file);
+    succeeds(&file, "recover");
     eventually(|| command(&file, "limit 111").output().unwrap().status.success().then_some(()));
     assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, None);
-}
-
-/// Runs the lone warden for the first format.
-fn format(file: &Path) {
-    let _warden = warden(file);
-    succeeds(file, "format --seats 16");
 }
 
 /// Runs a lone warden for one decision.
@@ -355,7 +352,7 @@ fn after_a_power_cut_a_warden_counts_the_servers_of_its_log_and_not_of_its_file(
         start(command(&file, &format!("{line} --ends-with-pod {NEW_POD}"))).0
     };
     let nodes = [0, 1, 2].map(node);
-    format(&file);
+    format(&file, "format --seats 16");
     let leader = warden(&first_file);
     for server in [1, 2] {
         succeeds(&file, &format!("server drain {server}"));
@@ -477,12 +474,13 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
 
 #[test]
 fn a_pool_without_an_id_keeps_its_wardens_directory_when_its_first_server_is_replaced() {
-    let cluster = cluster(&spec(1));
+    let cluster = keelring_lab::Cluster::blank(crate::KEELRING.as_ref(), &spec(1), 1).unwrap();
     let file = cluster.pool_file();
     let mut pool = cluster.pool().clone();
     pool.id = 0;
     pool.save(&file).unwrap();
     let first = warden(&file);
+succeeds(&file, "format --seats 16");
     let region = cluster.region(1);
     let spare = format!("memnode --listen 127.0.0.1:0 --size 64MiB --region {}", region.display());
     let (_spare, line) = start(command(&file, &spare));
