@@ -3,13 +3,33 @@
 use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use keelring::Pool;
-use keelring::admin::{self, Configuration};
+use keelring::admin::{self, Configuration, WardenReport};
+use keelring::{Busy, Error, Pool};
 
 /// How many other commands may get to the file first.
 const RECORD_ATTEMPTS_MAX: usize = 1000;
+
+/// The pool that the command works on, once it has read its file.
+static POOL: OnceLock<Pool> = OnceLock::new();
+
+/// If the wardens have not decided, says what their leader waits for. Trying again would not end that.
+pub fn explain_wait(error: anyhow::Error) -> anyhow::Error {
+    let is_undecided = matches!(error.downcast_ref(), Some(Error::Busy(Busy::Undecided)));
+    let pool = POOL.get().filter(|_| is_undecided);
+    match pool.and_then(leaders_wait) {
+        Some(wait) => anyhow::anyhow!("the wardens confirm no change, since {wait}"),
+        None => error,
+    }
+}
+
+fn leaders_wait(pool: &Pool) -> Option<String> {
+    // Without a leader, the question would wait as long again as the command has.
+    admin::wardens(pool).ok()?.iter().find(|it| matches!(it.1, Ok(WardenReport::Leads(_))))?;
+    admin::troubles(pool).ok()?.wait
+}
 
 fn inode(meta: Metadata) -> (u64, u64) {
     (meta.dev(), meta.ino())
@@ -24,7 +44,9 @@ pub struct PoolFile {
 
 impl PoolFile {
     pub fn load(&self) -> Result<Pool> {
-        Ok(Pool::load(&self.path)?)
+        let pool = Pool::load(&self.path)?;
+        POOL.get_or_init(|| pool.clone());
+        Ok(pool)
     }
 
     /// Changes the file. It is read afresh under a lock, so that no command undoes another's change.

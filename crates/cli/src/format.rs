@@ -2,9 +2,9 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format};
-use keelring::{Error, Pool, Unusable};
+use keelring::{Busy, Error, Invalid, Pool, Unusable};
 
-use crate::flags::{ChosenServers, not_a_member};
+use crate::flags::{ChosenServers, explain_wait, not_a_member};
 use crate::nodes::check_distinct_nodes;
 use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::in_waves;
@@ -44,6 +44,15 @@ pub fn run(args: Args) -> Result<()> {
     let size = pool.numbers().count();
     let plans =
         in_waves(&servers, size, |server| Ok((server, args.plan(&pool, server, reference)?)));
+    // A wrong pool file, or a region that the wardens wait for, may be why they gave no answer.
+    let is_unanswered = |plan: &Result<_>| {
+        let error = plan.as_ref().err().and_then(|error| error.downcast_ref());
+        matches!(error, Some(Error::Busy(Busy::Undecided) | Error::Invalid(Invalid::NoWarden)))
+    };
+    if plans.iter().any(is_unanswered) {
+        let is_blank = |it: &Error| matches!(it, Error::Unusable { reason: Unusable::Blank, .. });
+        now.missed.iter().filter(|it| !is_blank(it)).for_each(|it| eprintln!("warning: {it}"));
+    }
     let plans = all(plans, "nothing was formatted")?;
 
     let outcomes = in_waves(&plans, size, |(server, format)| {
@@ -92,8 +101,14 @@ impl Args {
 
 /// Every server's result, or every server's error.
 fn all<T>(outcomes: Vec<Result<T>>, consequence: &str) -> Result<Vec<T>> {
-    let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
-    let errors: String = errors.map(|error| format!("\n  {error}")).collect();
+    let (mut results, mut errors) = (Vec::new(), Vec::new());
+    for outcome in outcomes {
+        outcome.map_or_else(|error| errors.push(error), |result| results.push(result));
+    }
+    // The wardens give every server the same refusal.
+    errors.dedup_by_key(|error| error.to_string());
+    let errors: String =
+        errors.into_iter().map(|error| format!("\n  {}", explain_wait(error))).collect();
     ensure!(errors.is_empty(), "{consequence}:{errors}");
-    Ok(outcomes.into_iter().flatten().collect())
+    Ok(results)
 }

@@ -104,7 +104,7 @@ impl Command {
         if !matches!(self, Command::Doctor(_)) {
             parallel::allow_all_files();
         }
-        match self {
+        let outcome = match self {
             Command::Up(args) => up::run(args),
             Command::Init(args) => init::run(args),
             Command::Memnode(args) => memnode::run(args),
@@ -125,7 +125,8 @@ impl Command {
             Command::Upgrade(args) => upgrade::run(args),
             Command::Completions(args) => reference::completions(args),
             Command::Manual(args) => reference::manual(args),
-        }
+        };
+        outcome.map_err(flags::explain_wait)
     }
 }
 

@@ -1,6 +1,6 @@
 //! `keelring recover` has the wardens rebuild their log from the servers.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use keelring::admin;
 
 use crate::flags::PoolFile;
@@ -22,6 +22,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let troubles = admin::recover(&args.pool.load()?, &args.lost)?;
+    if !args.lost.is_empty() {
+        crate::server::record(&args.pool, &args.pool.configuration()?)?;
+    }
     if let Some(server) = troubles.forgotten_loss {
         eprintln!(
             "warning: a forgotten group may have lain on server {server}, so every new group counts as partly lost; \
@@ -29,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     if let Some(wait) = troubles.wait {
-        bail!("the wardens' log is current, but {wait}");
+        eprintln!("warning: groups cannot be joined yet, since {wait}");
     }
     say("the wardens' log is current");
     Ok(())

@@ -93,7 +93,7 @@ impl Report {
             self.check(false, finding, advice);
         }
         if let Some(wait) = wait {
-            self.fail(format!("joins, closes and most changes wait: {wait}"));
+            self.fail(format!("joins, closes and changes wait: {wait}"));
             return Ok(());
         }
         if let servers @ [_, ..] = &admin::unreached(pool)?[..] {

@@ -10,8 +10,9 @@ use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::Layout;
 use tempfile::TempDir;
 
-use crate::fixture::{format, governed, 
-    Holder, PAGES, TIMEOUT, cluster, eventually, fails, json, spec, succeeds, tamper,
+use crate::fixture::{
+    Holder, PAGES, TIMEOUT, cluster, eventually, fails, format, governed, json, spec, succeeds,
+    tamper,
 };
 
 /// Checks that a client and every command but a forced format refuse, and leave server 0 as it is.
@@ -133,7 +134,7 @@ fn a_bad_pool_file() {
 
 #[test]
 fn no_free_seat() {
-    let cluster = cluster(&PoolSpec { seats: Some(1), ..spec(1) });
+    let cluster = governed(&PoolSpec { seats: Some(1), ..spec(1) });
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "first", 1);
     assert!(Client::open(&file).err().unwrap().to_string().contains("more --seats"));

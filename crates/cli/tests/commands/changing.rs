@@ -166,11 +166,13 @@ fn corrupt_settings_lose_no_limit() {
 
 #[test]
 fn a_command_says_how_to_start_a_warden_and_is_busy_without_a_majority() {
-    let (bare, mut cluster) = (cluster(&spec(1)), cluster(&keelring_lab::workload::PoolSpec { wardens: 3, ..spec(1) }));
+    let (bare, mut cluster) =
+        (cluster(&spec(1)), cluster(&keelring_lab::workload::PoolSpec { wardens: 3, ..spec(1) }));
     std::thread::scope(|scope| {
         let file = bare.pool_file();
         scope.spawn(move || {
             fails(&file, "limit 5", "keelring warden --pool");
+            let _warden = crate::fixture::warden(&file);
             assert!(json(&file, "limit")["default"].is_null());
         });
         let file = cluster.pool_file();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelring::{Client, Error, Options, ParcelError, StoreOptions, Transport, admin};
 use keelring_harness::{NEW_POD, Process, Site, free_address};
 
-use crate::fixture::{await_wait, format, warden, command, eventually, fails, start, succeeds};
+use crate::fixture::{await_wait, command, eventually, fails, format, start, succeeds, warden};
 
 const KEEP: Duration = Duration::from_secs(600);
 
@@ -119,7 +119,10 @@ fn after_a_power_cut(restore: impl Fn(&Path, Vec<u8>) -> bool) -> (Process, Mach
 
 #[test]
 fn a_job_hears_of_a_loss_that_a_restored_log_has_forgotten() {
-    let (_warden, machines) = after_a_power_cut(|log, backup| { replace(log, backup); true });
+    let (_warden, machines) = after_a_power_cut(|log, backup| {
+        replace(log, backup);
+        true
+    });
     assert!(machines.is_partly_lost("job"));
     succeeds(&machines.file, "group accept-loss");
     assert!(!machines.is_partly_lost("later"));
@@ -132,7 +135,7 @@ fn a_log_that_is_restored_in_place_is_doubted_too() {
         let flags = rustix::fs::XattrFlags::empty();
         keeps_attributes.set(rustix::fs::setxattr(log, "user.trial", b"", flags).is_ok());
         fs::write(log, backup).unwrap();
-keeps_attributes.get()
+        keeps_attributes.get()
     });
     assert_eq!(machines.is_partly_lost("job"), keeps_attributes.get());
 }

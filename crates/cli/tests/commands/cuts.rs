@@ -8,9 +8,7 @@ use std::time::Duration;
 use keelring_harness::await_wardens;
 use keelring_lab::Cluster;
 
-use crate::fixture::{
-    Holder, PAGES, KEELRING, eventually, fails, governed, json, spec,
-};
+use crate::fixture::{Holder, KEELRING, PAGES, eventually, fails, governed, json, spec};
 
 const TWO_LEASES: Duration = Duration::from_secs(8);
 

@@ -13,8 +13,9 @@ use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::fixture::{format, 
+use crate::fixture::{
     Holder, KEELRING, cluster, eventually, fails, json, scrape, spec, start, succeeds, tamper,
+    warden,
 };
 
 /// Runs a shell script that ends by starting the command, which the script knows as `$0`.
@@ -168,7 +169,8 @@ fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
     let script = "mkdir small && mount -t tmpfs -o size=8m small small && \
                   exec $0 memnode --server 0 --region small/r --size 64MiB";
     let (mut node, pool, file) = lone_node(&directory, &["unshare", "-Urm"], script);
-    format(&file, "format --seats 16");
+    let _warden = warden(&file);
+    succeeds(&file, "format --seats 16");
     let report = succeeds(&file, "doctor");
     assert!(report.contains("WARN  its region is sparse"), "{report}");
 

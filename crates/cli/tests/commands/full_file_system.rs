@@ -17,7 +17,9 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
 use tempfile::TempDir;
 
 use crate::exhaustion::{allows_private_mounts, lone_node};
-use crate::fixture::{format, warden, Holder, TIMEOUT, command, eventually, fails, start, succeeds};
+use crate::fixture::{
+    Holder, TIMEOUT, command, eventually, fails, format, start, succeeds, warden,
+};
 
 const REGION_LEN: u64 = 64 << 20;
 

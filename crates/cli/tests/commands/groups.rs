@@ -93,6 +93,7 @@ fn a_teams_saved_limit_comes_back_when_the_pool_is_founded_again() {
 
     let mut next = keelring_harness::fixture::Fixture::blank(1, spec(1).geometry());
     next.pool.teams = keelring::Pool::load(&file).unwrap().teams;
+    let _warden = keelring_harness::Warden::start(&next.pool);
     next.format(0, false).unwrap();
     let map = keelring::admin::configuration(&next.pool).unwrap().settings;
     assert!(map.teams().map(|(pattern, team)| (pattern, team.limit)).eq([("red-*", 77)]));

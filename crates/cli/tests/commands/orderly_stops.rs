@@ -9,7 +9,7 @@ use keelring::{Client, Options, Transport, admin};
 use keelring_harness::{Process, Site, Warden};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{format, KEELRING, command, eventually, fails, start, succeeds};
+use crate::fixture::{KEELRING, command, eventually, fails, format, start, succeeds};
 
 fn stop(mut node: Process) {
     kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();

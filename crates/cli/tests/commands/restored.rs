@@ -12,8 +12,8 @@ use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{warden, 
-    Holder, KEELRING, cluster, command, eventually, fails, spec, start, succeeds, tamper,
+use crate::fixture::{
+    Holder, KEELRING, cluster, command, eventually, fails, spec, start, succeeds, tamper, warden,
 };
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
@@ -82,7 +82,7 @@ fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
     let line = format!("memnode --server 0 --size 32MiB --region {}", region.display());
     let mut node = start(command(&file, &line)).0;
     let _warden = warden(&file);
-succeeds(&file, "format --seats 16");
+    succeeds(&file, "format --seats 16");
     let (mut holder, written) = (Holder::new(&pool, "holder", 1024), vec![7; 1024 * PAGE_SIZE]);
     eventually(|| holder.client.write_pages(&mut holder.pages, &written).ok());
 

@@ -260,6 +260,7 @@ fn a_guest_without_vmclock_serves_a_relayed_client_only_on_its_operators_word() 
         node.args(["-Urm", "sh", "-ec", &script, KEELRING]).current_dir(site.dir());
         node.env("KEELRING_POOL", site.pool_file());
         let _node = start(node);
+        let _warden = Warden::start(&site.pool);
         format(&site.pool);
         assert!(succeeds(&site.pool_file(), "doctor").contains(finding), "{finding}");
 

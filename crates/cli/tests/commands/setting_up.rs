@@ -12,8 +12,9 @@ use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{format, governed, lose_logs, warden, 
-    Holder, TIMEOUT, command, eventually, fails, json, spec, start, succeeds, tamper,
+use crate::fixture::{
+    Holder, TIMEOUT, command, eventually, fails, format, governed, json, lose_logs, spec, start,
+    succeeds, tamper, warden,
 };
 
 /// The process ids and command lines of a process's children.

@@ -8,7 +8,9 @@ use keelring::{Client, Options, Transport, admin};
 use keelring_harness::{Process, Site, Warden};
 
 use crate::exhaustion::{allows_private_mounts, shell};
-use crate::fixture::{await_wait, format, lose_logs, warden, Holder, command, eventually, fails, start, succeeds};
+use crate::fixture::{
+    Holder, await_wait, command, eventually, fails, format, lose_logs, start, succeeds, warden,
+};
 
 /// Each server's pod before and after, if its node states that the region ends with it.
 const PODS: [[Option<&str>; 2]; 5] = [
@@ -204,7 +206,7 @@ fn a_holder_rejoins_a_pool_that_begins_again_on_another_path() {
         let mut node = command(&file, "memnode --server 0 --size 8MiB --region");
         node.arg(site.region(0).with_added_extension(name));
         fs::create_dir_all(site.state_dir()).unwrap();
-(start(node), begin_pool(&file))
+        (start(node), begin_pool(&file))
     };
     let (first, holder) = (found("first"), Holder::new(&site.pool, "holder", 1));
     drop(first);

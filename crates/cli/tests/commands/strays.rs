@@ -9,8 +9,8 @@ use keelring::{Busy, Client, Error, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
-use crate::fixture::{await_wait, 
-    await_adoption, command, eventually, fails, json, scrape, start, succeeds, tamper,
+use crate::fixture::{
+    await_adoption, await_wait, command, eventually, fails, json, scrape, start, succeeds, tamper,
 };
 
 const FORMAT: &str = "format --pages 1024 --seats 16";
@@ -89,7 +89,8 @@ fn lends(file: &Path) -> bool {
 
 /// Starts a warden, and waits until its metrics call server 0 down and server 1 up.
 fn warden_that_raises_the_alert(file: &Path, name: &str) -> Process {
-    let line = format!("warden --metrics 127.0.0.1:0 --dir {}", file.with_file_name(name).display());
+    let line =
+        format!("warden --metrics 127.0.0.1:0 --dir {}", file.with_file_name(name).display());
     let (warden, line) = start(command(file, &line));
     eventually(|| {
         let page = scrape(&line);

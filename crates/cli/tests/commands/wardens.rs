@@ -10,7 +10,10 @@ use keelring_harness::{NEW_POD, Process, Site, free_address};
 use keelring_lab::workload::PoolSpec;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{await_wait, format, lose_logs, warden, Holder, cluster, command, eventually, fails, spec, start, succeeds};
+use crate::fixture::{
+    Holder, await_wait, cluster, command, eventually, fails, format, lose_logs, spec, start,
+    succeeds, warden,
+};
 
 /// Waits until `doctor` says all of this about the wardens.
 #[track_caller]
@@ -306,7 +309,7 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
 }
 
 #[test]
-fn a_removal_that_cost_no_group_anything_flags_no_new_one_after_a_loss_of_the_disk() {
+fn a_removal_that_a_lost_disk_has_forgotten_flags_new_groups_until_the_loss_is_accepted() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();
     let warden = self::warden(&file);
@@ -319,6 +322,8 @@ fn a_removal_that_cost_no_group_anything_flags_no_new_one_after_a_loss_of_the_di
     let _warden = self::warden(&file);
     succeeds(&file, "recover");
     eventually(|| command(&file, "limit 111").output().unwrap().status.success().then_some(()));
+    assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, Some(1));
+    succeeds(&file, "group accept-loss");
     assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, None);
 }
 
@@ -480,7 +485,7 @@ fn a_pool_without_an_id_keeps_its_wardens_directory_when_its_first_server_is_rep
     pool.id = 0;
     pool.save(&file).unwrap();
     let first = warden(&file);
-succeeds(&file, "format --seats 16");
+    succeeds(&file, "format --seats 16");
     let region = cluster.region(1);
     let spare = format!("memnode --listen 127.0.0.1:0 --size 64MiB --region {}", region.display());
     let (_spare, line) = start(command(&file, &spare));

@@ -100,8 +100,12 @@ fn assert_promtool_accepts(page: &str) {
 #[test]
 fn doctor_says_what_to_fix() {
     let (latency_us, atomics_per_s) = (Some(5_000), Some(10_000));
-    let mut cluster =
-        cluster(&PoolSpec { latency_us, atomics_per_s, keep_alive: false, ..spec(2) });
+    let mut cluster = crate::fixture::governed(&PoolSpec {
+        latency_us,
+        atomics_per_s,
+        keep_alive: false,
+        ..spec(2)
+    });
     let file = cluster.pool_file();
     std::fs::set_permissions(&file, PermissionsExt::from_mode(0o644)).unwrap();
     let report = succeeds(&file, "doctor");
