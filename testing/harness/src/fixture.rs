@@ -1,5 +1,6 @@
 //! A pool of memory nodes inside the test's own process.
 
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Audit, Format, Geometry};
@@ -83,8 +84,10 @@ impl Fixture {
         self.nodes.region(server)
     }
 
-    /// Formats a server with shuffled ids. That needs the warden.
+    /// Formats a server with shuffled ids. If no warden is running, one runs just for this.
     pub fn format(&self, server: usize, force: bool) -> keelring::Result<()> {
+        let is_governed = self.pool.wardens.addresses.iter().any(|it| TcpStream::connect(it).is_ok());
+        let _warden = (!is_governed).then(|| Warden::start(&self.pool));
         admin::format(
             &self.pool,
             server,
