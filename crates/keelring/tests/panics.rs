@@ -102,8 +102,8 @@ fn a_driver_that_dies_at_once_fails_the_connection() {
 #[test]
 fn a_warden_replaces_a_thread_that_has_died() {
     let (fixture, is_set) = (fixture(), Arc::new(AtomicBool::new(true)));
-    let (dir, listen) = (fixture.region(0).with_file_name("warden"), ([127, 0, 0, 1], 0).into());
-    let warden = InstrumentedWarden::start(&fixture.pool, with_trap(&is_set), dir, listen).unwrap();
+    let (options, state) = (with_trap(&is_set), fixture.state_dir());
+    let warden = InstrumentedWarden::start_listed(&fixture.pool, options, state).unwrap();
     wait_until(|| warden.stats().servers[0].reachable);
     assert!(!is_set.load(SeqCst));
 }

@@ -42,6 +42,7 @@ fn clients_that_the_node_keeps_waiting_are_not_evicted_by_a_warden_that_it_answe
     let node =
         Node::start(Config { threads: 2, listen: ([127, 0, 0, 1], 0).into(), ..config }).unwrap();
     pool.servers.push(node.address().to_string());
+    pool.wardens.addresses.insert(keelring_harness::free_address(None).unwrap());
     let _warden = keelring_harness::Warden::start(&pool);
     admin::format(&pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
 

@@ -1,17 +1,13 @@
 //! `keelring-lab bench` itself: its report, its clean-up, and its checking of many machines' records.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use keelring::Client;
-use keelring::admin::{self, Format};
-use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
 use keelring_lab::{Cluster, Workload};
-use keelring_protocol::layout::{HEADER_LEN, Header};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -428,46 +424,12 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
     assert_eq!(report["faults"]["machine_kill_inferred"], 1);
 }
 
-/// The second machine is given a twin of server 1, which hands out the same ids. Each machine's
+/// The second machine is given a twin of the pool, which hands out the same ids. Each machine's
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
-    // A warden's map would expose the twin.
-    let (fixture, spec) = (Fixture::new(""), Workload::parse(SMALL).unwrap().pool);
-    let (cluster, geometry) = (Cluster::start(Path::new(LAB), &spec, 1).unwrap(), spec.geometry());
-    let mut twin = Command::new(LAB);
-    twin.args([
-        "memnode",
-        "--server=1",
-        "--listen=127.0.0.1:0",
-        "--size",
-        &geometry.region_len().to_string(),
-    ]);
-    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(cluster.region(2));
-    twin.stdout(Stdio::piped());
-    let mut twin = Process::spawn(twin).unwrap();
-    let listening =
-        BufReader::new(twin.child().stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    let mut pool = cluster.pool().clone();
-    pool.servers[1] = listening.rsplit(' ').next().unwrap().into();
-    // Server 0 must not hear of this format, or clients would refuse the real server 1 as replaced.
-    let mut apart = pool.clone();
-    apart.servers[0].clear();
-    admin::format(&apart, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
-    // That format has founded a pool of its own, so the twin gets the real pool's founding.
-    run(async {
-        let session = async |server| pool.fabric(server).connect().await.unwrap();
-        let header = async |server| {
-            let read = work_list_of(|work| work.read(0, HEADER_LEN));
-            Header::decode(&session(server).await.post(read).await.unwrap().0).unwrap()
-        };
-        let forged = Header { history: header(0).await.history, ..header(1).await }.encode();
-        session(1).await.post(work_list_of(|work| work.write(0, &forged))).await.unwrap();
-    });
-    let twin_file = fixture.0.path().join("twin.toml");
-    pool.save(&twin_file).unwrap();
-
-    fixture.shares([&cluster.pool_file(), &twin_file]).into_iter().for_each(finish);
+    let (fixture, twins) = (Fixture::new(""), [cluster(), cluster()]);
+    fixture.shares([&twins[0].pool_file(), &twins[1].pool_file()]).into_iter().for_each(finish);
     assert!(fixture.report("merge 0.gz").1 && fixture.report("merge 1.gz").1);
     let (report, is_clean) = fixture.report("merge 0.gz 1.gz");
     assert!(!is_clean);

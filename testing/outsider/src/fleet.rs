@@ -13,7 +13,7 @@ use keelring::admin::{self, Format, Geometry};
 use tempfile::TempDir;
 
 use crate::client::Order;
-use crate::process::{Process, address};
+use crate::process::{FIRST_WARDEN, Process};
 use crate::proxy::Proxy;
 use crate::record::LEASE;
 use crate::shape::{SERVERS, Shape, Size};
@@ -52,7 +52,9 @@ impl<'a> Fleet<'a> {
         let directory =
             tempfile::Builder::new().prefix("keelring-outsider").tempdir_in("/dev/shm")?;
         let file = directory.path().join("pool.toml");
-        Pool::new("outsider", (0..SERVERS).map(|n| share.address(n)).collect()).save(&file)?;
+        let mut pool = Pool::new("outsider", (0..SERVERS).map(|n| share.address(n)).collect());
+        pool.wardens.addresses.extend((0..WARDENS).map(|n| share.warden_address(n)));
+        pool.save(&file)?;
         fs::write(&file, share.meet(&fs::read(&file)?)?)?;
         let pool = Pool::load(&file)?;
         let proxies =
@@ -127,8 +129,9 @@ impl<'a> Fleet<'a> {
     pub fn warden(&self, place: usize) -> Result<Local> {
         let mut command = self.keelring("warden")?;
         command.arg("--dir").arg(self.directory().join(format!("warden{place}")));
-        if !self.share.is_spread() {
-            command.args(["--listen", &address(20 + place)]);
+        command.args(["--advertise", &self.share.warden_address(place)]);
+        if self.share.is_spread() {
+            command.args(["--listen", &self.share.listen_on(node_port(FIRST_WARDEN + place))]);
         }
         let start = || Process::spawn(command.stdout(Stdio::null()));
         self.share.has_server(place).then(start).transpose()

@@ -94,6 +94,9 @@ impl Rank {
     }
 }
 
+/// The number from which the wardens' addresses are counted.
+pub const FIRST_WARDEN: usize = 20;
+
 /// A server's address. A loopback address for each run keeps a dead node's port free for its restart.
 pub fn address(server: usize) -> String {
     let [.., a, b, c] = std::process::id().to_be_bytes();

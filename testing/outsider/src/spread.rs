@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytemuck::pod_read_unaligned;
 
+use crate::process::FIRST_WARDEN;
 use crate::record::{self, Evidence, Fault, Kind, MS, NEVER, Record, SECOND, Time, now};
 use crate::shape::SERVERS;
 
@@ -92,7 +93,7 @@ impl Share {
         self.me == 0
     }
 
-    /// The first machines have a server each, and two of them also have a warden.
+    /// The first machines have a server each. The wardens are numbered and dealt in the same way.
     pub fn has_server(&self, server: usize) -> bool {
         !self.is_spread() || self.me == server
     }
@@ -103,9 +104,17 @@ impl Share {
     }
 
     pub fn address(&self, server: usize) -> String {
-        match self.machines.get(server) {
-            Some(machine) => format!("{machine}:{}", node_port(server)),
-            None => crate::process::address(server),
+        self.address_on(server, server)
+    }
+
+    pub fn warden_address(&self, warden: usize) -> String {
+        self.address_on(warden, FIRST_WARDEN + warden)
+    }
+
+    fn address_on(&self, machine: usize, number: usize) -> String {
+        match self.machines.get(machine) {
+            Some(machine) => format!("{machine}:{}", node_port(number)),
+            None => crate::process::address(number),
         }
     }
 

@@ -28,6 +28,7 @@ fn servers_whose_numbers_share_their_low_bits_stay_apart() {
     for (number, address) in numbers.into_iter().zip(&fixture.pool.servers) {
         pool.servers[number].clone_from(address);
     }
+    let _warden = keelring_harness::Warden::start(&pool);
     let format = Format { geometry: fixture.geometry, shuffle: None, force: false };
     numbers.into_iter().for_each(|server| admin::format(&pool, server, &format).unwrap());
 
@@ -46,7 +47,6 @@ fn servers_whose_numbers_share_their_low_bits_stay_apart() {
     }
 
     // A parcel's parts name each other's servers.
-    let _warden = keelring_harness::Warden::start(&pool);
     let mut sealed = Vec::from_iter(pages.extract_if(.., |page| page.index() == 0));
     let (group, len) = (client.join_group("job", TIMEOUT).unwrap(), sealed.len() * PAGE_SIZE);
     let parcel = client.open_parcel(&group.seal(b"", &mut sealed, len as u64).unwrap()).unwrap();

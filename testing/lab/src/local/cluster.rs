@@ -94,8 +94,11 @@ impl Cluster {
         Ok(())
     }
 
-    /// Formats all servers side by side. That needs the wardens.
+    /// Formats all servers side by side. That needs the wardens. If the spec has none, one runs just for this.
     pub fn format_all(&self) -> Result<()> {
+        let is_listed = !self.spec.redis && self.pool().wardens.addresses.len() == 1;
+        let is_needed = is_listed && self.spec.wardens == 0 && self.wardens.is_empty();
+        let _warden = is_needed.then(|| self.spawn_warden()).transpose()?;
         std::thread::scope(|scope| {
             let formats: Vec<_> = (0..self.spec.servers)
                 .map(|server| scope.spawn(move || self.format(server)))
@@ -138,10 +141,14 @@ impl Cluster {
 
     /// Starts a listed warden that is not running, on the log that it had. It lasts as long as the cluster.
     pub fn start_warden(&mut self) -> Result<()> {
+        self.wardens.push(self.spawn_warden()?);
+        Ok(())
+    }
+
+    fn spawn_warden(&self) -> Result<Process> {
         let mut command = self.command("warden");
         command.env("STATE_DIRECTORY", self.nodes.state_dir()).stdout(Stdio::null());
-        self.wardens.push(Process::spawn(command)?);
-        Ok(())
+        Process::spawn(command)
     }
 
     /// Declares the racks, if the pool has any. That needs a warden.

@@ -1,7 +1,6 @@
 //! Notes when the faults leave too few wardens at work to take a dead client's pages back.
 
 use keelring_check::Span;
-use keelring_harness::VOTERS_MAX;
 
 /// Follows which of a run's wardens are struck.
 pub(super) struct Majority {
@@ -22,8 +21,7 @@ impl Majority {
             *at = now;
         }
         let unready = self.struck_at.iter().filter(|&&at| now < at + self.lease_s).count();
-        // We do not know which of them only stand by, so any may be a voter.
-        if self.struck_at.contains(&now) && 2 * unready >= self.struck_at.len().min(VOTERS_MAX) {
+        if self.struck_at.contains(&now) && 2 * unready >= self.struck_at.len() {
             self.lacking_since.get_or_insert(now);
             return None;
         }

@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelring::{Client, Error, Group, Options, ParcelError, ParcelRef, StoreOptions};
+use keelring::{Client, Error, Group, Options, ParcelError, ParcelRef, Pool, StoreOptions, admin};
 use keelring_check::jobs::{Call, Member, What, judge};
 use keelring_harness::fixture::await_adoption;
 use serde::{Deserialize, Serialize};
@@ -71,9 +71,9 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
     let (orders, mut report) = (Orders { records: records.clone(), clock }, Report::default());
     let mut own = Recorder::new(&orders)?;
     let mut others = Recorder::new(&orders)?;
-    let role = Role::Jobs(orders);
+    let (role, pool) = (Role::Jobs(orders), cluster.pool().clone());
     let struck = std::thread::scope(|scope| {
-        let beside = scope.spawn(|| strike_wardens(&mut wardens, plan, &mut others));
+        let beside = scope.spawn(|| strike_wardens(&mut wardens, &pool, plan, &mut others));
         let struck =
             strike_the_rest(program, &mut cluster, plan, &role, &mut own, || beside.is_finished());
         anyhow::Ok([struck?, beside.join().expect("it does not panic")?].concat())
@@ -140,6 +140,7 @@ fn in_turn(kinds: &'static [&'static str], plan: &Plan) -> impl Iterator<Item = 
 /// One disk at a time is bad, until the last fault. Then all go back.
 fn strike_wardens(
     wardens: &mut [Machine],
+    pool: &Pool,
     plan: &Plan,
     record: &mut Recorder,
 ) -> Result<Vec<&'static str>> {
@@ -169,12 +170,29 @@ fn strike_wardens(
             }
         }
         if kind == "wardens_old_disks" {
+            recover(pool)?;
             record.note(began, What::Forgotten);
             sleep(Duration::from_secs(5));
         }
         struck.push(kind);
     }
     Ok(struck)
+}
+
+/// Sees that the wardens decide nothing, and does what the operator must then do. Servers fail meanwhile.
+fn recover(pool: &Pool) -> Result<()> {
+    let wait = patiently(|| admin::troubles(pool))?.wait;
+    let groups = admin::groups(pool);
+    ensure!(
+        wait.is_some() && matches!(groups, Err(Error::Busy(_))),
+        "wardens with old disks decide without an operator: {wait:?}, {groups:?}"
+    );
+    let clock = Clock::zero_in(60.0);
+    while let Err(error) = admin::recover(pool, &[]) {
+        ensure!(clock.now() < 0.0, "the wardens' log cannot be rebuilt: {error}");
+        sleep(Duration::from_millis(200));
+    }
+    Ok(())
 }
 
 /// Runs the fleet under faults until the wardens' are over, and kills it.
@@ -239,7 +257,7 @@ fn strike_the_rest(
 /// The body of a client process. It runs until it is killed.
 pub(super) fn work(pool_file: &Path, orders: &Orders) -> Result<()> {
     let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
-    let pool = keelring::Pool::load(pool_file)?;
+    let pool = Pool::load(pool_file)?;
     let (client, mut record) =
         (patiently(|| Client::connect(&pool, options.clone()))?, Recorder::new(orders)?);
     let (mut groups, mut known) = (BTreeMap::new(), BTreeMap::<u8, Vec<(u64, ParcelRef)>>::new());

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use keelring_harness::await_wardens;
 use keelring_lab::Cluster;
+use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::SeatState::{self, Fenced, Reclaiming};
 
 use crate::commands::{KEELRING, eventually};
@@ -12,7 +13,8 @@ use crate::fixture::*;
 /// The reclaimer dies behind `step`, which leaves the seat in `state` and may leave claims.
 fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
     const HELD: usize = 4 * BATCH;
-    let cluster = Cluster::blank(KEELRING.as_ref(), &spec(1), 1).unwrap();
+    let spec = PoolSpec { wardens: 3, ..spec(1) };
+    let cluster = Cluster::blank(KEELRING.as_ref(), &spec, 1).unwrap();
     let mut reclaimer = ScriptedClient::start(&cluster, Order::Watch);
     reclaimer.ask(Failpoint::kill(Moment::After, step)).unwrap();
     // Two more wardens watch from the start, but let the doomed one go first.

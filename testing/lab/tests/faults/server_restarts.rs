@@ -119,6 +119,7 @@ fn is_refused_until_formatted(
     }
     fails(&cluster.pool_file(), "status", "keelring format");
 
+    let _warden = instrumented_warden(cluster, None);
     cluster.format(0).unwrap();
     let all = eventually(|| holder.ask(Order::Grab(PAGES)).ok());
     assert!(all.len() == PAGES && all.is_superset(held));

@@ -14,7 +14,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pid
 use super::{DIRECTOR, World, wait};
 use crate::changes::client::stock::Stock;
 use crate::changes::record::{Call, Event, REPAIR, Record, SECOND, SERVERS, Time, What, now};
-use crate::process::Process;
+use crate::process::{FIRST_WARDEN, Process};
 
 const CLIENTS: usize = 4;
 const DRAINS_MAX: usize = 10;
@@ -51,7 +51,7 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
 }
 
 pub(super) fn warden(world: &World, number: usize) -> Result<Process> {
-    let listen = crate::process::address(20 + number);
+    let listen = crate::process::address(FIRST_WARDEN + number);
     let mut command = world.keelring(&format!("warden --listen {listen} --dir"))?;
     Process::spawn(command.arg(world.path(&format!("warden{number}"))))
 }

@@ -22,10 +22,11 @@ use crate::changes::client::{self, Worker};
 use crate::changes::record::{
     Call, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now, read_events,
 };
-use crate::process::{Process, address};
+use crate::process::{FIRST_WARDEN, Process, address};
 use crate::proxy::{Cut, Proxy};
 
 const CLIENTS: usize = 12;
+const WARDENS: usize = 3;
 /// The clients in the first places reach the first four servers through proxies.
 const PROXIED: usize = 3;
 const SEATS: u32 = 256;
@@ -63,8 +64,10 @@ struct World {
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     let world = World::blank(directory, seed, CLIENTS, false, ("changes", 4))?;
-    let _warden = Process::spawn(&mut world.keelring("warden")?)?;
+    let mut wardens = (0..WARDENS).map(|n| copies::warden(world, n)).collect::<Result<Vec<_>>>()?;
     world.format(seed)?;
+    // The last warden comes and goes from now on.
+    wardens.pop();
     world.start_clients()?;
     let own = Client::open(world.path("pool.toml"))?;
     wait(3.0);
@@ -117,7 +120,9 @@ impl World {
             failures: Mutex::default(),
         }));
         fastrand::seed(seed);
-        Pool::new(name, world.addresses[..first].to_vec()).save(world.path("pool.toml"))?;
+        let mut pool = Pool::new(name, world.addresses[..first].to_vec());
+        pool.wardens.addresses.extend((0..WARDENS).map(|number| address(FIRST_WARDEN + number)));
+        pool.save(world.path("pool.toml"))?;
         world.copy_pool_file()?;
         File::create(world.path("board"))?;
         File::create(world.path("group"))?.set_len(1)?;
@@ -332,7 +337,7 @@ impl World {
     }
 
     fn strike_warden(&self) -> Result<()> {
-        let _warden = Process::spawn(&mut self.keelring("warden")?)?;
+        let _warden = copies::warden(self, WARDENS - 1)?;
         wait(3.0 + 6.0 * fastrand::f64());
         self.note(What::WardenKilled, now(), now());
         Ok(())
