@@ -111,6 +111,7 @@ metadata:
   name: keelring-warden
 spec:
   serviceName: keelring-warden
+  # The pool file lists these pods by name. To have five, run `keelring warden add` first.
   replicas: 3
   podManagementPolicy: Parallel
   selector:

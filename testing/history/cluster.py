@@ -122,7 +122,8 @@ class Pool:
             "RUST_BACKTRACE": "1",
         }
         POOLS.append(self)
-        self.must("init", *map(self.address, range(servers)))
+        listed = [f"--warden={self.warden_address(f'w{i}')}" for i in range(wardens)]
+        self.must("init", *listed, *map(self.address, range(servers)))
         for i in range(servers):
             self.start(f"n{i}")
         for i in range(wardens):
@@ -130,7 +131,7 @@ class Pool:
         self.until("format", *flags)
         for i in range(servers if racks else 0):
             self.until("server", "rack", i, self.rack(i))
-        if wardens > 1 and not self.voters(wardens - (wardens + 1) % 2, 40):
+        if wardens > 1 and not self.voters(wardens, 40):
             raise RuntimeError("the wardens did not all become voters")
 
     def rack(self, i: int) -> str:
@@ -138,6 +139,9 @@ class Pool:
 
     def address(self, i: int) -> str:
         return self.net.ip(f"n{i}") + ":7400"
+
+    def warden_address(self, host: str) -> str:
+        return self.net.ip(host) + ":7420"
 
     def voters(self, count: int, seconds: float) -> bool | None:
         end = now() + seconds
@@ -172,7 +176,7 @@ class Pool:
                 2,
             ]
         else:
-            line = ["warden", "--dir", f"{self.mem}/{host}", "--listen", self.net.ip(host) + ":7420"]
+            line = ["warden", "--dir", f"{self.mem}/{host}", "--listen", self.warden_address(host)]
         self.procs[host] = self.spawn(host, [BIN, *line])
 
     def kill(self, host: str, how: int = signal.SIGKILL) -> int | None:

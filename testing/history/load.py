@@ -266,6 +266,9 @@ class Run:
                 shutil.rmtree(path + ".old", ignore_errors=True)
                 os.rename(path + ".new", path + ".old")
                 self.start(h)
+            # A silent server holds the rebuild up for as long as its own fault lasts.
+            if hosts == self.wardens_ and not self.insist("recover", rng=None, tries=30):
+                self.note("broken", verdict="late_repair", what="no rebuild: " + self.pool.run("recover")[1])
 
     def amnesia(self, rng: random.Random) -> None:
         if not self.over.wait(rng.uniform(15, 45)):

@@ -53,7 +53,7 @@ def start_pool() -> tuple[list[Pod], list[Pod], dict[str, str]]:
         pod.create(secret)
     eventually("blank nodes are alive", lambda: all(pod.is_alive() for pod in nodes))
     assert not nodes[0].is_ready() and not wardens[0].is_ready()
-    assert nodes[0].run("keelring", "format", "--new")
+    assert nodes[0].run("keelring", "format")
     eventually("all pods are ready", lambda: all(pod.is_ready() for pod in nodes + wardens))
     return nodes, wardens, secret
 

@@ -69,6 +69,8 @@ fn flush_ignores_the_notice_of_a_lease_that_the_file_never_used() {
     let addresses = [replaced.address(), relay(other.address(), &IS_CUT)].map(|at| at.to_string());
     let mut pool = Pool::new("test", addresses.into());
     pool.key = key;
+    pool.wardens.addresses.insert(keelring_harness::free_address(None).unwrap());
+    let _warden = keelring_harness::Warden::start(&pool);
     let anew = Format { geometry, shuffle: None, force: true };
     let format = |server| admin::format(&pool, server, &anew).unwrap();
     format(0);

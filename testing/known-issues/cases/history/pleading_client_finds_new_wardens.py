@@ -17,8 +17,9 @@ def test(control: bool) -> tuple[bool, str]:
     job("(run := c.grab(1000, timeout=10)).write(b'x' * run.nbytes)")
     time.sleep(2)
     cut = pool.net.cut(["n0"], ["c"])
-    for warden in [] if control else ["w1", "w2"]:
-        pool.start(warden)
+    if not control:
+        pool.must("warden", "add", pool.warden_address("w1"), pool.warden_address("w2"))
+        pool.start("w1"), pool.start("w2")
     if not pool.voters(3, 40):
         raise RuntimeError("the wardens did not all become voters")
     time.sleep(10)

@@ -25,8 +25,8 @@ def test() -> tuple[bool, str]:
         with keelring.Client(pool.file) as client:
             return client.join_group("job", keep=600).put(b"rows")
 
-    start("original"), pool.must("format", "--seats", 16)
-    pool.start_warden(0), pool.await_wardens(1)
+    start("original"), pool.start_warden(0)
+    pool.must("format", "--seats", 16), pool.await_wardens(1)
     parcels = [put()]
     pool.stop(pool.nodes[0])
     away = volume.rename(pool.dir / "away")

@@ -1,6 +1,6 @@
 """A node on the wrong region costs time, but no right answer.
 
-A pool is formatted before its volumes are mounted, gets a new key, and is founded again on them.
+A pool is formatted before its volumes are mounted, gets a new key, and is made anew on them, with a new warden.
 Later every node starts without its volume, and a new client must get no page of the hidden pool.
 
 The node cannot tell, so it needs another server or a leader. See journal/721-restarted-nodes-vouch-for-nobody.md.
@@ -21,9 +21,9 @@ def test() -> tuple[bool, str]:
         pool.start_node(0, region=volume / "region")
 
     for name in ["real"] if CONTROL else ["hidden", "real"]:
-        serve(name)
-        pool.must("format", "--new", "--seats", 64)
-        pool.stop(pool.nodes[0])
+        serve(name), pool.start_warden(0)
+        pool.must("format", "--seats", 64)
+        pool.stop(pool.nodes[0]), pool.stop(pool.wardens[0]), pool.wipe_warden(0)
         volume.rename(pool.dir / name)
         if name == "hidden":
             pool.must("key", "add")

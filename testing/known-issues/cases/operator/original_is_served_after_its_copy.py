@@ -16,8 +16,8 @@ def test():
     import keelring
     pool = Pool(1, start=False)
     (volume := pool.dir / "volume").mkdir()
-    pool.start_node(0, region=volume / "region"), pool.must("format", "--seats", 64)
-    pool.start_warden(0), pool.await_wardens(1)
+    pool.start_node(0, region=volume / "region"), pool.start_warden(0)
+    pool.must("format", "--seats", 64), pool.await_wardens(1)
     with keelring.Client(pool.file) as client:
         first = client.join_group("job", keep=600).put(b"first", key=b"first")
     pool.stop(pool.nodes[0], signal.SIGTERM)

@@ -1,8 +1,8 @@
 """Promise: restarting a node costs only time.
 
-A pool is founded anew on other paths while its warden is away, and its nodes restart. The warden then decides nothing.
+All nodes move to other paths while their warden is away. They are formatted there, and restart. The warden must decide.
 
-Cause: such regions look like those of an older pool (journal/bug-draining-server-stopped-all-joins.md).
+Such regions cannot pass for those of an older pool, because no format succeeds without the warden.
 Control: the new nodes do not restart.
 """
 
@@ -21,7 +21,11 @@ def test() -> tuple[bool, str]:
     pool.must("limit", 7)
     pool.wardens[0].send_signal(signal.SIGSTOP)
     restart()
+    if pool.run("format", "--seats", 64, "--force")[0] == 0:
+        return True, "a format has succeeded without the warden"
+    pool.wardens[0].send_signal(signal.SIGCONT)
     pool.must("format", "--seats", 64, "--force")
+    pool.wardens[0].send_signal(signal.SIGSTOP)
     if not CONTROL:
         restart()
     pool.wardens[0].send_signal(signal.SIGCONT)

@@ -1,9 +1,9 @@
-"""A cold start needs no `warden remove` for a warden that a standby has replaced.
+"""A cold start needs no `warden remove` for a warden that has been replaced.
 
-A node and a voter go down, and a standby replaces the voter. The node returns during the wardens' restart.
-The cold start then waits for the replaced warden.
+A node and a warden go down, and a new warden takes that one's place. The node returns during the wardens' restart.
+Its map still lists the replaced warden, and the cold start must not wait for that one.
 
-Cause: no roll says how old it is (journal/bug-returning-node-undid-a-strike.md).
+Each list has an epoch. See journal/880-a-fixed-list-of-wardens.md.
 Control: the node keeps running.
 """
 
@@ -12,12 +12,13 @@ from _pool import *
 
 def test() -> tuple[bool, str]:
     pool = Pool(3, size="16MiB", wardens=3)
-    pool.start_warden(3)
-    assert sleep_until(lambda: pool.health(3)[0] == 0, 20)
     if not CONTROL:
         pool.stop(pool.nodes[2], signal.SIGTERM)
     pool.stop(pool.wardens.pop(0))
-    assert sleep_until(lambda: "list no warden" in pool.health(0)[1], 40)
+    pool.warden_at[3] = pool.address()
+    pool.must("warden", "move", pool.warden_at[0], pool.warden_at[3])
+    pool.start_warden(3)
+    assert sleep_until(lambda: pool.health(3)[0] == 0 and "lists no warden" in pool.health(0)[1], 40)
     for warden in pool.wardens.values():
         pool.stop(warden, signal.SIGTERM)
     if not CONTROL:

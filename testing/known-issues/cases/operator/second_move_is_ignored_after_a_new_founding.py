@@ -1,9 +1,9 @@
 """An edit of the pool file changes the route to a server.
 
-An added server moves, the pool is founded anew, and the server moves again. Nobody follows the second edit.
+An added server moves, the pool is made anew, and the server moves again. Nobody follows the second edit.
 
 Cause: the file and the new map name that machine by different addresses (journal/bug-route-outlived-its-server.md).
-Control: the pool is not founded anew.
+Control: the pool is not made anew.
 """
 
 from _pool import *
@@ -23,7 +23,9 @@ def test() -> tuple[bool, str]:
     if not CONTROL:
         for node in range(3):
             pool.stop(pool.nodes[node]), pool.wipe(node), pool.start_node(node)
-        pool.must("format", "--new", "--seats", 64)
+        pool.wipe_warden(0), pool.start_warden(0)
+        pool.must("format", "--seats", 64)
+        pool.stop(pool.wardens[0])
     move()
     is_ignored = "unreachable" in pool.run("status")[1]
     return is_ignored, f"the new route is {'ignored' if is_ignored else 'followed'}"

@@ -1,8 +1,8 @@
 """The pool carries on without data that is lost.
 
-Symptom: three servers of four are gone for good, and none can be removed until blank nodes stand in for them.
+Three servers of four are gone for good. `recover` gives them up together, and the last server then serves a new job.
 
-Cause: they could vouch for each other if they came back. See journal/bug-draining-server-stopped-all-joins.md.
+They could vouch for each other, so `server remove` cannot take them one at a time.
 
 --control loses one.
 """
@@ -12,12 +12,18 @@ from _pool import *
 
 def test() -> tuple[bool, str]:
     pool = Pool(4, size="16MiB")
-    for server in [3] if CONTROL else [1, 2, 3]:
+    lost = [3] if CONTROL else [1, 2, 3]
+    for server in lost:
         pool.must("server", "drain", server)
-    for server in [3] if CONTROL else [1, 2, 3]:
+    for server in lost:
         pool.stop(pool.nodes[server])
-    code, said = pool.run("server", "remove", 3, "--force", "--stopped")
-    return code != 0, said.splitlines()[-1]
+    code, said = pool.run("recover", *(f"--lost={server}" for server in lost))
+    if code != 0:
+        return True, said
+    left = [it["server"] for it in pool.status()["servers"]]
+    with keelring.Client(pool.file) as client:
+        read = client.read_parcel(client.join_group("job").put(b"rows"))
+    return len(left) != 4 - len(lost) or read != b"rows", f"the servers {left} are left, and a new parcel reads {read}"
 
 
 main(test)

@@ -55,8 +55,8 @@ with ThreadPoolExecutor(8) as threads:
 
 def test() -> tuple[bool, str]:
     subprocess.run(["sh", "-ec", FIREWALL], check=True)
-    with _pool.Pool(3, "128MiB") as pool:
-        pool.start(3, ("--seats", 64))
+    with _pool.Pool(3, "128MiB", wardens=3) as pool:
+        pool.start(("--seats", 64))
         client = pool.python(CLIENT)
         assert client.stdout.readline() == "ready\n", pool.log("client")
         time.sleep(25)
