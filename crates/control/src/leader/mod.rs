@@ -9,6 +9,7 @@ mod evictions;
 mod forgotten;
 mod groups;
 mod import;
+mod levels;
 mod log;
 mod marks;
 mod mover;
@@ -24,9 +25,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
+use futures_util::StreamExt;
 use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
-use futures_util::StreamExt;
 use keelring_verbs::Pending;
 
 use keelring_protocol::admin::{Operator, Surroundings};
