@@ -204,8 +204,18 @@ impl Office for Leader {
                 Some(Request::Import(piece)) => return Ok(encode(&self.import(piece).await?)),
                 Some(Request::HasMet(server)) => return Ok(encode(&self.has_met(server).await?)),
                 Some(Request::Create(first)) if !self.map().has_servers() => {
-                    let (era, history) = (self.era(), 1 + self.around.runtime.random(u64::MAX));
-                    self.log.decide(|state| state.create(*first, history, &era)).await.map(Ok)?
+                    // The command's pool file may be older than ours, and lack the servers that have kept a pool.
+                    let found = self.operator().read().await;
+                    let kept = found.copies.iter().find(|(_, copy)| copy.is_ok());
+                    if let Some((server, _)) = kept
+                        && !self.map().has_servers()
+                        && !planted!("shorter-file-hides-a-pool")
+                    {
+                        Err(format!("server {server} has a pool that the wardens do not know; run `keelring recover`"))
+                    } else {
+                        let (era, history) = (self.era(), 1 + self.around.runtime.random(u64::MAX));
+                        self.log.decide(|state| state.create(*first, history, &era)).await.map(Ok)?
+                    }
                 }
                 // Wardens that have no pool say so, and refuse every command.
                 Some(Request::Read | Request::Commit(_)) if !self.map().has_servers() => {
