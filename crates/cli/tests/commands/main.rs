@@ -15,6 +15,7 @@ mod full_file_system;
 mod groups;
 mod hasty_reads;
 mod intruders;
+mod levels;
 mod memnode;
 mod moves;
 mod orderly_stops;

@@ -10,10 +10,10 @@
 //! A server is *ahead* if it has a mark, a map or a format that the log lacks. The leader does nothing on such a
 //! server, whenever it turns up. `testing/models/rebuild.pml` checks these rules.
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::{PAUSE, RENEWAL};
-use keelring_protocol::council::Deposed;
+use keelring_protocol::council::{Deposed, Replicated};
 use keelring_protocol::layout::{Layout, ServerState};
 use keelring_protocol::map::groups::Groups;
 use keelring_protocol::map::{self, Era, FormatRecord, Map, Troubles};
@@ -35,7 +35,7 @@ enum Testimony {
     Silent,
 }
 
-/// Whether a log is proven, if the wardens may go on with it at all. Each `reserved` number may be a member by now.
+/// Whether a log is proven, if the wardens may go on with it at all. So many `reserved` nodes are silent, and may be members by now.
 fn weigh(testimonies: &[Testimony], reserved: usize, is_doubted: bool) -> Option<bool> {
     let count = |kind| testimonies.iter().filter(|it| **it == kind).count();
     let (marked, voters) =
@@ -43,15 +43,15 @@ fn weigh(testimonies: &[Testimony], reserved: usize, is_doubted: bool) -> Option
     if count(Testimony::Ahead) > 0 && !planted!("cold-start-ignores-a-server-ahead") {
         None
     } else if 2 * marked > voters + reserved
-        || marked == voters
+        || marked == voters && (reserved == 0 || planted!("reservation-hides-no-decision"))
         || planted!("adoption-from-a-minority")
     {
         Some(true)
     } else {
         let may_guess = !is_doubted || planted!("doubted-log-passes-for-current");
-        // An unmarked server beside a reservation leaves too few of the others for a proof.
+
         let is_proof_gone =
-            2 * count(Testimony::Unmarked) >= voters || count(Testimony::Silent) == 0;
+            2 * count(Testimony::Unmarked) >= voters || count(Testimony::Silent) + reserved == 0;
         (may_guess && is_proof_gone).then_some(false)
     }
 }
@@ -84,15 +84,29 @@ impl Leader {
         let asking = servers
             .iter()
             .map(|(server, address)| self.question((self.around.dial)(*server, address)));
-        let testimonies = join_all(asking).await;
+        let reserved = Vec::from_iter(map.reserved());
+        let of_reserved = reserved
+            .iter()
+            .map(|&(server, address)| self.question((self.around.dial)(server, address)));
+        let (testimonies, of_reserved) = join(join_all(asking), join_all(of_reserved)).await;
+        let reserved_of = |kind| {
+            Vec::from_iter(
+                reserved.iter().zip(&of_reserved).filter(|it| *it.1 == kind).map(|it| it.0.0),
+            )
+        };
         let is_doubted = self.leadership.state().may_be_old();
         let of_kind = |kind| {
             Vec::from_iter(
                 servers.iter().zip(&testimonies).filter(|it| *it.1 == kind).map(|it| it.0.0),
             )
         };
-        let (ahead, silent) = (of_kind(Testimony::Ahead), of_kind(Testimony::Silent));
-        let wait = match weigh(&testimonies, map.reservations(), is_doubted) {
+        let [ahead, silent] = [Testimony::Ahead, Testimony::Silent]
+            .map(|kind| [of_kind(kind), reserved_of(kind)].concat());
+        if !ahead.is_empty() {
+            self.note_that_the_log_is_old().await;
+        }
+        let verdict = weigh(&testimonies, reserved_of(Testimony::Silent).len(), is_doubted);
+        let wait = match verdict.filter(|_| reserved_of(Testimony::Ahead).is_empty()) {
             _ if !map.has_servers() => {
                 return drop(self.obstacle.replace(Some(Map::NO_POOL.into())));
             }
@@ -164,15 +178,28 @@ impl Leader {
 
     /// Fails if a server is ahead, which then counts as silent.
     pub(super) async fn expect_not_ahead(&self, conn: &Connection) -> Result<(), Fault> {
-        if self.read_mark(conn).await?.is_some() || planted!("leader-uses-a-server-ahead") {
+        // An operator has given up whatever a removed server knew, and it must be told.
+        let is_removed = || !self.map().lists(conn.server);
+        if self.read_mark(conn).await?.is_some()
+            || is_removed()
+            || planted!("leader-uses-a-server-ahead")
+        {
             self.ahead.borrow_mut().remove(&conn.server);
             return Ok(());
         }
         self.ahead.borrow_mut().insert(conn.server);
+        self.note_that_the_log_is_old().await;
         wait_for(&[conn.server], AHEAD, RECOVER)
             .into_iter()
             .for_each(|it| self.warn(Some(conn.server), it));
         Err(Fault::Unreachable("it is ahead of the wardens' log".into()))
+    }
+
+    /// The server that shows this may lose its memory next.
+    async fn note_that_the_log_is_old(&self) {
+        if !self.leadership.state().may_be_old() && !planted!("server-ahead-is-forgotten") {
+            _ = self.log.decide(Replicated::doubt).await;
+        }
     }
 
     /// The members that were last found to be ahead.
@@ -204,11 +231,13 @@ impl Leader {
 
     /// What keeps the wardens from deciding, or from vouching for new groups. Fails until the servers have been read.
     pub(super) fn troubles(&self) -> Result<Troubles, Deposed> {
-        let forgotten_loss = self.read_groups(Groups::forgotten_loss);
+        let (forgotten_loss, ahead) =
+            (self.read_groups(Groups::forgotten_loss), self.members_ahead());
         if !self.is_current() {
             return Ok(Troubles {
                 wait: Some(self.obstacle.borrow().clone().ok_or(Deposed)?),
                 forgotten_loss,
+                ahead,
             });
         }
         let unsurveyed = self.read_groups(|it| {
@@ -218,14 +247,14 @@ impl Leader {
         if 2 * unheard.len() <= self.map().members().count() {
             unheard.clear();
         }
-        let wait = wait_for(&self.members_ahead(), AHEAD, RECOVER)
+        let wait = wait_for(&ahead, AHEAD, RECOVER)
             .or(wait_for(&unsurveyed, "may have groups that the wardens have forgotten", WAY_OUT))
             .or(wait_for(
                 &unheard,
                 "cannot be used, and half of all must store a decision",
                 WAY_OUT,
             ));
-        Ok(Troubles { wait, forgotten_loss })
+        Ok(Troubles { wait, forgotten_loss, ahead })
     }
 }
 
@@ -259,6 +288,7 @@ mod tests {
     fn a_log_goes_on_with_a_proof_or_when_none_can_come() {
         assert_eq!(weigh(&[Marked, Marked, Silent], 0, true), Some(true));
         assert_eq!(weigh(&[Marked, Marked, Silent], 1, false), None);
+        assert_eq!(weigh(&[Marked], 1, false), None);
         assert_eq!(weigh(&[Marked, Marked, Ahead], 0, false), None);
         assert_eq!(weigh(&[Marked, Silent], 0, false), None);
         assert_eq!(weigh(&[Marked, Leaving, Silent], 0, false), None);

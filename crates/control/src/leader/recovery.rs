@@ -1,12 +1,12 @@
 //! `keelring recover`: rebuilding the log from the servers, and giving up those that are stopped for good.
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::admin::Census;
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::PAUSE;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::Layout;
-use keelring_protocol::map::{Findings, FormatRecord, Map, Troubles};
+use keelring_protocol::map::{Findings, FormatRecord, Map, Troubles, load};
 use keelring_protocol::{Fault, planted};
 
 use super::Leader;
@@ -19,10 +19,13 @@ impl Leader {
     ) -> Result<Result<Troubles, String>, Deposed> {
         let _turn = self.recoveries.take().await;
         // A rebuild flags every group, so it is the last resort.
-        if !self.is_current() {
-            self.try_to_resume().await;
-        }
-        let (findings, is_any_ahead) = match self.inquire(&lost).await {
+        let resuming = async {
+            if !self.is_current() {
+                self.try_to_resume().await;
+            }
+        };
+        let ((), found) = join(resuming, self.find_the_pool()).await;
+        let (findings, is_any_ahead) = match async { self.inquire(found?, &lost).await }.await {
             Ok(found) => found,
             Err(why) => return Ok(Err(why)),
         };
@@ -39,9 +42,10 @@ impl Leader {
         }
         self.ahead.take();
         let is_surveyed = |at| self.read_groups(|it| !it.unsurveyed().contains(at));
-        self.wait(PAUSE, || findings.regions.iter().all(|(at, ..)| is_surveyed(at))).await;
-        let due = self.last_decision();
-        if self.secure(due).await.is_err() && !planted!("recovery-needs-no-marks") {
+        let (due, surveys) =
+            (self.last_decision(), || findings.regions.iter().all(|(at, ..)| is_surveyed(at)));
+        let ((), secured) = join(self.wait(PAUSE, surveys), self.secure(due)).await;
+        if secured.is_err() && !planted!("recovery-needs-no-marks") {
             self.leadership.confirm().await?;
             return Ok(Err(format!(
                 "the wardens decide again, but too few servers can store that. Format the blank ones among {:?} with \
@@ -53,9 +57,11 @@ impl Leader {
     }
 
     /// Reads every member. Also says whether any is ahead.
-    async fn inquire(&self, lost: &[usize]) -> Result<(Findings, bool), String> {
-        let Census { map, addresses, .. } = self.find_the_pool().await?;
-        if let Some(server) = lost.iter().find(|&&it| !map.has_heard_of(it)) {
+    async fn inquire(&self, found: Census, lost: &[usize]) -> Result<(Findings, bool), String> {
+        let Census { map, addresses, .. } = found;
+        if let Some(server) =
+            lost.iter().find(|&&it| !map.has_heard_of(it) && map.reserved_for(it).is_none())
+        {
             return Err(format!("there is no server {server}; see `keelring status`"));
         }
         let read = async |(server, address): (usize, String)| {
@@ -67,12 +73,15 @@ impl Leader {
                 }
                 let is_ahead = self.map().is_foreign_to(&map)
                     || self.read_mark(&conn).await.is_ok_and(|it| it.is_none());
-                Ok::<_, Fault>(Some((FormatRecord::of(&conn), mark, is_ahead)))
+                let ahead = if is_ahead { Some(load(&conn).await?.map) } else { None };
+                Ok::<_, Fault>(Some((FormatRecord::of(&conn), mark, ahead)))
             };
             (server, reading.await)
         };
-        let mut is_any_ahead =
-            map.revision() > self.map().revision() || self.map().is_foreign_to(&map);
+        let is_behind = map.revision() > self.map().revision()
+            || self.map().is_foreign_to(&map)
+            || self.leadership.state().may_be_old();
+        let mut forgotten = Vec::new();
         let (mut regions, mut given_up, mut silent) = (Vec::new(), Vec::new(), None);
         for (server, outcome) in join_all(members(&addresses).map(read)).await {
             match outcome {
@@ -82,8 +91,8 @@ impl Leader {
                         addresses[server]
                     ));
                 }
-                Ok(Some((format, mark, is_ahead))) => {
-                    is_any_ahead |= is_ahead;
+                Ok(Some((format, mark, ahead))) => {
+                    forgotten.extend(ahead);
                     regions.push((server, format, mark));
                 }
                 _ if lost.contains(&server) => given_up.push(server),
@@ -91,6 +100,8 @@ impl Leader {
                 _ => {}
             }
         }
+        given_up.extend(lost.iter().filter(|&&it| map.reserved_for(it).is_some()));
+        let is_any_ahead = is_behind || !forgotten.is_empty();
         // A current log needs no word of a server that it leaves as it is.
         if let Some((server, fault)) = silent
             && (is_any_ahead || !self.is_current())
@@ -101,13 +112,13 @@ impl Leader {
                 addresses[server]
             ));
         }
-        Ok((Findings { map, regions, lost: given_up }, is_any_ahead))
+        Ok((Findings { map, regions, forgotten, lost: given_up }, is_any_ahead))
     }
 
     /// Finds the newest map, through our own and through the pool file, which may be newer than our disks.
     async fn find_the_pool(&self) -> Result<Census, String> {
         let (operator, own) = (self.operator(), (*self.map()).clone());
-        let (found, of_file) = (operator.read_beside(own).await, operator.read().await);
+        let (found, of_file) = join(operator.read_beside(own), operator.read()).await;
         let is_better = match found.map.is_foreign_to(&of_file.map) {
             // Our disks are those of an earlier pool.
             true => found.is_lost() && !planted!("dead-pool-governed"),

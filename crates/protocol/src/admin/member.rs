@@ -153,8 +153,16 @@ impl Operator<'_> {
             let node = (self.dial)(server, &known.addresses[server]);
             return Ok((known, node));
         }
-        let known = self.read_beside(map).await;
+        let (known, troubles) =
+            futures_util::future::join(self.read_beside(map), self.troubles()).await;
         expect_member(&known.map, server)?;
+        if (troubles?.ahead.contains(&server)
+            || known.map.revision() > self.decided().await?.revision())
+            && !planted!("format-destroys-a-server-ahead")
+        {
+            let why = "a server knows of decisions that the wardens' disks have lost; run `keelring recover` first";
+            return Err(ChangeError::Refused(why.into()));
+        }
         // The earlier region may still exist, and be served again.
         if known.copies[&server].is_err() {
             known.expect_half(server, "format")?;

@@ -154,10 +154,28 @@ impl Map {
         }
     }
 
+    /// Takes in what only a forgotten map has. It is no older for having a lower revision, if the wardens have gone on without it.
+    pub(super) fn absorb(&mut self, forgotten: &Map) {
+        for (&server, entry) in &forgotten.servers {
+            if !self.has_heard_of(server)
+                && !self.members().any(|at| self.first_address(at) == Some(&entry.address))
+            {
+                self.reserved.remove(&server);
+                self.servers.insert(server, entry.clone());
+            }
+        }
+        for (number, shelf) in &forgotten.shelves {
+            self.shelves.entry(*number).or_insert_with(|| shelf.clone());
+        }
+        forgotten.evictions.clients().for_each(|client| self.evictions.add(client));
+        self.level = self.level.max(forgotten.level);
+    }
+
     /// Removes members whose nodes an operator has stopped for good.
     pub(super) fn give_up(&mut self, lost: &[usize]) -> Result<(), String> {
         let now = self.revision;
         for &server in lost {
+            self.reserved.remove(&server);
             if let Ok(entry) = self.member(server) {
                 (entry.state, entry.revised) = (ServerState::Removed, now);
             }

@@ -45,6 +45,8 @@ pub struct Troubles {
     pub wait: Option<String>,
     /// A lost server that may have had all of a group which the wardens have forgotten. New groups are partly lost meanwhile.
     pub forgotten_loss: Option<usize>,
+    /// The servers that know of decisions which the log lacks.
+    pub ahead: Vec<usize>,
 }
 
 /// The map, or why a command was refused.

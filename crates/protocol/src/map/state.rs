@@ -44,7 +44,7 @@ pub struct State {
     runs: Table<usize, u64>,
     /// The nonces and the outcomes of the last commands, in their order.
     done: Table<u64, (u64, Result<(), String>)>,
-    /// Whether a cold start has doubted its log, and the servers have yet to settle that.
+    /// Whether the disks were doubted or a server was ahead, and nothing has settled that since.
     may_be_old: Row<bool>,
     /// Whether the wardens have gone on without a proof since the log was last rebuilt.
     has_guessed: Row<bool>,
@@ -187,6 +187,13 @@ impl State {
         self.geometries.retain(|&at| next.latest_format_id(at) == self.map.latest_format_id(at));
         self.lifetimes.retain(|at| self.geometries.contains_key(at));
         self.groups.follow(&self.map, &next, is_orderly);
+        // A server that was ahead may have had all of a group.
+        let is_gone = |&at: &usize| {
+            !next.lists(at) || next.latest_format_id(at) != self.map.latest_format_id(at)
+        };
+        if let Some(server) = self.map.members().find(is_gone).filter(|_| *self.may_be_old) {
+            self.groups.doubt_names(server);
+        }
         *self.map = next;
         self.list_bygones();
     }
@@ -235,7 +242,7 @@ impl State {
         self.lineage.contains(mark)
     }
 
-    /// Whether the wardens' disks are doubted.
+    /// Whether the wardens' disks are doubted, or a server has been ahead of them.
     pub fn may_be_old(&self) -> bool {
         *self.may_be_old
     }

@@ -283,11 +283,13 @@ fn a_rebuild_takes_the_newest_map_and_every_mark_and_flags_every_group() {
     add(&mut forgotten, 2, "c:1").unwrap();
     let (map, mark) = (forgotten.map().clone(), forgotten.mark());
     let regions = vec![(2, map.latest_format(2).unwrap().clone(), mark)];
-    let all = Findings { map: map.clone(), regions: Vec::new(), lost: vec![0, 1, 2] };
+    let all = Findings { map: map.clone(), lost: vec![0, 1, 2], ..Findings::default() };
     assert!(replicated(&mut old, |it| it.rebuild(&all, &era(2))).is_err() && !old.is_current_in(2));
 
-    replicated(&mut old, |it| it.rebuild(&Findings { map, regions, lost: vec![1] }, &era(2)))
-        .unwrap();
+    replicated(&mut old, |it| {
+        it.rebuild(&Findings { map, regions, forgotten: Vec::new(), lost: vec![1] }, &era(2))
+    })
+    .unwrap();
     assert!(
         old.is_current_in(2)
             && old.contains(mark)
@@ -307,5 +309,30 @@ fn a_rebuild_flags_new_groups_only_after_a_loss_or_a_start_without_a_proof() {
         let findings = Findings { map: state.map().clone(), ..Findings::default() };
         replicated(&mut state, |it| it.rebuild(&findings, &era(3))).unwrap();
         assert_eq!(state.groups().forgotten_loss().is_none(), is_proven);
+    }
+}
+
+#[test]
+fn a_rebuild_takes_in_a_map_that_the_wardens_have_overtaken() {
+    let mut old = created(&["a:1"]);
+    let mut forgotten = old.clone();
+    add(&mut forgotten, 1, "b:1").unwrap();
+    apply(&mut forgotten, Command::Evict { client: 7 }).unwrap();
+    replicated(&mut old, |it| it.resume(&era(2), false));
+    let (map, forgotten) = (old.map().clone(), vec![forgotten.map().clone()]);
+    replicated(&mut old, |it| {
+        it.rebuild(&Findings { map, forgotten, ..Findings::default() }, &era(2))
+    })
+    .unwrap();
+    assert!(old.map().members().eq([0, 1]) && old.map().is_evicted(ClientId(7)));
+}
+
+#[test]
+fn a_loss_flags_new_groups_once_a_server_has_been_ahead() {
+    for was_ahead in [false, true] {
+        let mut state = created(&["a:1", "b:1"]);
+        replicated(&mut state, |it| was_ahead.then(|| it.doubt()));
+        replicated(&mut state, |it| it.give_up(&[1])).unwrap();
+        assert_eq!(state.groups().forgotten_loss(), was_ahead.then_some(1));
     }
 }

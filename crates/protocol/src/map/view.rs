@@ -362,8 +362,13 @@ impl Map {
     }
 
     /// The address of the node for which an unfinished addition has reserved this number.
-    pub(crate) fn reserved_for(&self, server: usize) -> Option<&str> {
+    pub fn reserved_for(&self, server: usize) -> Option<&str> {
         self.reserved.get(&server).map(String::as_str)
+    }
+
+    /// The reserved numbers, with their nodes' addresses.
+    pub fn reserved(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.reserved.iter().map(|(server, address)| (*server, &**address))
     }
 
     /// How many numbers are reserved. Each may have become a member, and have stored a removal, unknown

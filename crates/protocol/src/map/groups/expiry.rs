@@ -74,6 +74,9 @@ impl Groups {
         }
         let was_left = |it: &Group| matches!(it.left, Left::Lately(serial) if serial <= seen);
         self.living.select(was_left).for_each(|(_, group)| group.left = Left::At(self.now.clock));
+        if matches!(self.now.restarted, Left::Lately(serial) if serial <= seen) {
+            self.now.restarted = Left::At(clock);
+        }
         let is_over = |group: &Group| self.time_left(group) == Some(Duration::ZERO);
         for id in Vec::from_iter(self.living().filter(|it| is_over(it.1)).map(|it| it.0)) {
             self.end(id);

@@ -88,6 +88,8 @@ struct Progress {
     serial: u64,
     /// The serial of the last cold start, and what the servers have shown of the log since.
     started_at: u64,
+    /// The groups from before it count as left then.
+    restarted: Left,
     trust: Trust,
     /// The serial of the last change that must outlast the disks.
     decided: u64,
@@ -118,8 +120,9 @@ pub struct Group {
 }
 
 /// When a member last left a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Left {
+    #[default]
     Never,
     /// With the change of this serial. The clock is behind, so only a later tick can give the time.
     Lately(u64),
@@ -303,8 +306,17 @@ impl Groups {
         Some(Duration::from_millis(end.saturating_sub(self.now.clock).max(0) as u64))
     }
 
+    fn left(&self, group: &Group) -> Left {
+        match (group.left, self.now.restarted) {
+            (own, _) if group.label.born > self.now.started_at => own,
+            (own @ Left::Lately(_), _) | (own, Left::Never) => own,
+            (Left::At(own), Left::At(all)) => Left::At(own.max(all)),
+            (_, all) => all,
+        }
+    }
+
     fn unattended_since(&self, group: &Group) -> Option<Time> {
-        let left = match group.left {
+        let left = match self.left(group) {
             _ if group.label.name == INDEXES => return None,
             Left::Never => Time::MIN,
             Left::Lately(_) => return None,
@@ -316,7 +328,7 @@ impl Groups {
 
     /// After how much time a tick would end a group, or begin its keep time.
     pub fn next_due(&self) -> Option<Duration> {
-        let due = |group: &Group| match group.left {
+        let due = |group: &Group| match self.left(group) {
             Left::Lately(_) => Some(Duration::ZERO),
             _ => self.time_left(group),
         };

@@ -151,8 +151,8 @@ impl Groups {
         (self.now.started_at, self.now.grace) =
             (self.now.serial, self.now.grace.max(millis(GRACE)));
         // A member may have come and gone since these disks were written, and have left no trace on a server.
-        for (_, group) in self.living.select(|_| !planted!("old-countdown-goes-on")) {
-            group.left = Left::Lately(self.now.serial);
+        if !planted!("old-countdown-goes-on") {
+            self.now.restarted = Left::Lately(self.now.serial);
         }
         *self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();

@@ -26,6 +26,8 @@ pub struct Findings {
     pub map: Map,
     /// Each member that has a region of that map's history, with the region's format and its mark.
     pub regions: Vec<(usize, FormatRecord, u64)>,
+    /// The maps of those that are ahead.
+    pub forgotten: Vec<Map>,
     /// The members that an operator has given up.
     pub lost: Vec<usize>,
 }
@@ -73,7 +75,7 @@ impl State {
     /// closed until the leader has taken in every server's shares.
     pub fn rebuild(
         &mut self,
-        Findings { map, regions, lost }: &Findings,
+        Findings { map, regions, forgotten, lost }: &Findings,
         era: &Era,
     ) -> Result<(), String> {
         let (before, mut next) = ((*self.map).clone(), self.next_map());
@@ -84,8 +86,12 @@ impl State {
             next.clone_from(map);
         }
         next.outdo(map.revision, era.number);
+        if !planted!("rebuild-drops-a-forgotten-map") {
+            forgotten.iter().for_each(|it| next.absorb(it));
+        }
         regions.iter().for_each(|(server, format, _)| next.accept_format(*server, format));
         next.give_up(lost)?;
+        next.expect_room()?;
         regions.iter().for_each(|&(.., mark)| self.lineage.accept(mark));
         self.groups.follow(&before, &next, false);
         self.groups.demand_proofs(&before, &next);
