@@ -42,15 +42,20 @@ fn take_turn() -> MutexGuard<'static, ()> {
     let turn = lock(&TURN);
     _ = log::set_logger(&LOGGER);
     log::set_max_level(log::LevelFilter::Warn);
+    forget_records();
+    turn
+}
+
+fn forget_records() {
     LogQueue::drain();
     lock(&LOGGER.0).clear();
-    turn
 }
 
 #[test]
 fn a_blocked_logger_costs_no_page_and_no_record() {
     let _turn = take_turn();
     let mut fixture = Fixture::with_warden(1, short_leased(4096));
+    forget_records();
     let client = fixture.client();
     let mut page = client.grab_within(TIMEOUT).unwrap();
     page.write(0, b"precious").unwrap();
@@ -73,6 +78,8 @@ fn a_blocked_logger_costs_no_page_and_no_record() {
 fn a_close_whose_last_reply_is_lost_reports_no_lost_lease() {
     let _turn = take_turn();
     let fixture = Fixture::new(1, Geometry::new(4096));
+    // The warden that the format needed has warned of the blank region.
+    forget_records();
     let client = Client::connect(&fixture.pool, bad_link::options(Trouble::LastReplyLost)).unwrap();
     let _held = client.grab_within(TIMEOUT).unwrap();
     client.close().unwrap();

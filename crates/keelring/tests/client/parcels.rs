@@ -528,7 +528,10 @@ fn many_ranges_are_read_together_and_each_fails_only_for_its_own_reason() {
             match result {
                 Err(Error::Invalid(Invalid::OutsideParcel { .. })) if number == 9 => {}
                 Err(Error::Busy(Busy::Unreachable(_))) if is_affected => unreachable += 1,
-                _ if number < 4 => assert!(is_gone(result) && buffer == [0; 5_000]),
+                _ if number < 4 => {
+                    let said = format!("{number}: {result:?}");
+                    assert!(is_gone(result) && buffer == [0; 5_000], "{said}");
+                }
                 _ => {
                     let seed = number as u64 / 2;
                     result.unwrap();
