@@ -11,7 +11,8 @@ use keelring_protocol::layout::Layout;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Holder, PAGES, TIMEOUT, cluster, eventually, fails, json, spec, succeeds, tamper,
+    Holder, PAGES, TIMEOUT, cluster, eventually, fails, format, governed, json, spec, succeeds,
+    tamper,
 };
 
 /// Checks that a client and every command but a forced format refuse, and leave server 0 as it is.
@@ -82,7 +83,7 @@ fn a_region_that_came_up_blank() {
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format --server N`");
-    succeeds(&cluster.pool_file(), "format --server 0 --seats 16");
+    format(&cluster.pool_file(), "format --server 0 --seats 16");
 
     // An idle client learns of an outage from its next renewal. Until then promise 5 lets it hand
     // out its reserve, for at most a second. It must be told before it gets a page of a new lease.
@@ -101,7 +102,7 @@ fn a_region_that_came_up_blank() {
 
 #[test]
 fn a_foreign_region_another_version_or_a_corrupt_header() {
-    let cluster = cluster(&spec(1));
+    let cluster = governed(&spec(1));
     for (at, hint) in [(30, "header is damaged"), (8, "format version 99"), (0, "not a Keelring")] {
         tamper(cluster.pool(), 0, |batch| batch.write(at, &[99]));
         all_refuse(&cluster, &cluster.pool_file(), hint);
@@ -133,7 +134,7 @@ fn a_bad_pool_file() {
 
 #[test]
 fn no_free_seat() {
-    let cluster = cluster(&PoolSpec { seats: Some(1), ..spec(1) });
+    let cluster = governed(&PoolSpec { seats: Some(1), ..spec(1) });
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "first", 1);
     assert!(Client::open(&file).err().unwrap().to_string().contains("more --seats"));
