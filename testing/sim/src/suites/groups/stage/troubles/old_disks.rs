@@ -46,7 +46,8 @@ impl Stage {
         let turn = self.saved.borrow().restores;
         self.world().spawn(async move {
             world.sleep(span + REACTION).await;
-            let is_ours = || stage.saved.borrow().restores == turn && !stage.saved.borrow().is_unattended;
+            let is_ours =
+                || stage.saved.borrow().restores == turn && !stage.saved.borrow().is_unattended;
             let mut first_mark = None;
             while is_ours() {
                 let is_troubled = stage.is_troubled().await;
@@ -80,9 +81,13 @@ impl Stage {
                 && it.node.troubled_until() <= since
                 && !it.is_removed.get()
         };
-        let must_wait = (is_empty || saved.leader_struck_at < since) && self.pool.iter().any(contradicts);
+        let must_wait =
+            (is_empty || saved.leader_struck_at < since) && self.pool.iter().any(contradicts);
         if must_wait && is_current(world) {
-            world.fail("guessed", "wardens with old disks decide beside a server that is ahead".into());
+            world.fail(
+                "guessed",
+                "wardens with old disks decide beside a server that is ahead".into(),
+            );
         }
     }
 
