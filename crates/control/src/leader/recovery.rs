@@ -1,12 +1,14 @@
 //! `keelring recover`: rebuilding the log from the servers, and giving up those that are stopped for good.
 
+use std::cell::Cell;
+
 use futures_util::future::join_all;
 use keelring_protocol::admin::Census;
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::PAUSE;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::Layout;
-use keelring_protocol::map::{Findings, FormatRecord, Map, Troubles};
+use keelring_protocol::map::{self, Findings, FormatRecord, Map, Troubles};
 use keelring_protocol::{Fault, planted};
 
 use super::Leader;
@@ -54,7 +56,20 @@ impl Leader {
 
     /// Reads every member. Also says whether any is ahead.
     async fn inquire(&self, lost: &[usize]) -> Result<(Findings, bool), String> {
-        let Census { map, addresses, .. } = self.find_the_pool().await?;
+        loop {
+            if let Some(found) = self.inquire_beside(self.find_the_pool().await?, lost).await? {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Gives `None` if a server has a later map than the census, since it has only just begun to answer.
+    async fn inquire_beside(
+        &self,
+        Census { map, addresses, .. }: Census,
+        lost: &[usize],
+    ) -> Result<Option<(Findings, bool)>, String> {
+        let is_outdated = Cell::new(false);
         if let Some(server) = lost.iter().find(|&&it| !map.has_heard_of(it)) {
             return Err(format!("there is no server {server}; see `keelring status`"));
         }
@@ -64,6 +79,9 @@ impl Leader {
                 let mark = conn.read_words("close.note", Layout::MARK_WORD, 1).await?[0];
                 if conn.standing.history != map.history {
                     return Ok(None);
+                }
+                if map.clone().advance(&map::load_beside(&conn, &map).await?.map) {
+                    is_outdated.set(!planted!("rebuild-misses-a-late-server"));
                 }
                 let is_ahead = self.map().is_foreign_to(&map)
                     || self.read_mark(&conn).await.is_ok_and(|it| it.is_none());
@@ -91,6 +109,9 @@ impl Leader {
                 _ => {}
             }
         }
+        if is_outdated.get() {
+            return Ok(None);
+        }
         // A current log needs no word of a server that it leaves as it is.
         if let Some((server, fault)) = silent
             && (is_any_ahead || !self.is_current())
@@ -101,7 +122,28 @@ impl Leader {
                 addresses[server]
             ));
         }
-        Ok((Findings { map, regions, lost: given_up }, is_any_ahead))
+        if is_any_ahead || !self.is_current() {
+            self.expect_no_forgotten_server(&map).await?;
+        }
+        Ok(Some((Findings { map, regions, lost: given_up }, is_any_ahead)))
+    }
+
+    /// Fails if our pool file has a silent server that the map lacks. Its addition may have been forgotten.
+    async fn expect_no_forgotten_server(&self, map: &Map) -> Result<(), String> {
+        for (server, address) in members(&self.around.file) {
+            let machine = self.around.added.get(&server).map(|it| it.machine);
+            if map.is_stranger(server, machine.filter(|&it| it != 0))
+                && let Err(fault) = (self.around.dial)(server, &address).open().await
+                && is_silence(&fault)
+                && !planted!("silent-added-server-is-forgotten")
+            {
+                return Err(format!(
+                    "server {server} ({address}) of the leader's pool file may know more than the others, but {fault}. \
+                     Start its node, or stop it for good, take it out of the wardens' pool files and restart them"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Finds the newest map, through our own and through the pool file, which may be newer than our disks.

@@ -71,7 +71,9 @@ impl<T> Running<T> {
     }
 
     pub async fn outcome(self) -> T {
-        self.ended.wait().await;
+        if !self.has_ended() {
+            self.ended.wait().await;
+        }
         self.kill().expect("the command has ended")
     }
 }

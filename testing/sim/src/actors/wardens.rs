@@ -339,9 +339,13 @@ impl Wardens for Line {
                 if let Some(answer) = self.send(request).await {
                     if world.rng.percent(20) {
                         let (line, again) = (Line(world.clone()), request.to_vec());
+                        let history = map(world).history;
                         world.spawn(async move {
                             line.0.sleep(line.0.rng.up_to(ms(3_000))).await;
-                            line.send(&again).await;
+                            // It waits in a warden's socket, and so never reaches the wardens of a later pool.
+                            if map(&line.0).history == history {
+                                line.send(&again).await;
+                            }
                         });
                     }
                     return Ok(answer);

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
-use keelring_protocol::layout::{HolderWord, LeaseWord, SeatState};
+use keelring_protocol::layout::{HolderWord, LeaseWord, SETTINGS_WORD, SeatState, SettingsWord};
 
 use crate::actors::client::Client;
 use crate::base::executor::ms;
@@ -66,5 +66,15 @@ pub(super) fn skip_every_batch(world: &World) {
     let node = &world.node;
     for lane in 0..world.scenario.geometry.lanes {
         node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
+    }
+}
+
+/// Gives a server the settings that it has in this copy of its memory.
+pub(super) fn restore_settings(world: &World, copy: &[u8]) {
+    let layout = world.node.layout;
+    let buffers = layout.settings(0) as usize..layout.settings(SettingsWord::BUFFERS - 1) as usize;
+    let word = SETTINGS_WORD as usize;
+    for bytes in [word..word + 8, buffers.start..buffers.end + SettingsWord::BUFFER_LEN] {
+        world.node.memory.borrow_mut()[bytes.clone()].copy_from_slice(&copy[bytes]);
     }
 }

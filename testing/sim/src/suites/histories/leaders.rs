@@ -499,7 +499,9 @@ async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
     }
     expect_untouched(theirs, world.sleep(ms(30_000))).await;
     until_done(pool, recover).await;
-    for (server, _) in read(pool).await.copies.iter().filter(|(_, copy)| copy.is_err()) {
+    let known = wardens::map(world);
+    let found = operator::start(pool, async move |it: &Operator| it.read_beside(known).await);
+    for (server, _) in found.outcome().await.copies.iter().filter(|(_, copy)| copy.is_err()) {
         until_done(pool, format(&pool[*server], true)).await;
     }
     set_limit(pool, "later").await;

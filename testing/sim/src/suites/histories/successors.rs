@@ -7,7 +7,7 @@ use keelring_protocol::Runtime;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError, ParcelRef};
-use keelring_protocol::layout::{CaughtUpWord, PAGE_SIZE, SETTINGS_WORD, SettingsWord};
+use keelring_protocol::layout::{CaughtUpWord, PAGE_SIZE};
 
 use super::{
     Client, FOR_GOOD, NOTICE, PATIENCE, Policy, Rng, Tapped, World, address, begin_a_pool, format,
@@ -16,6 +16,7 @@ use super::{
 };
 use crate::actors::shipper::Shipper;
 use crate::checker::REFUSAL_LIMIT;
+use crate::suites::staging::restore_settings;
 
 const GONE: Option<Failure> = Some(Failure::Parcel(ParcelError::Gone));
 
@@ -157,16 +158,6 @@ async fn expect_no_denial(pool: &[Rc<World>], parcel: ParcelRef) {
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
     if finds_gone(&start_reader(pool).await, parcel).await.contains(&true) {
         pool[2].fail("parcel_gone", "servers that have missed an addition deny a parcel".into());
-    }
-}
-
-/// Gives a server the settings that it has in this copy of its memory.
-fn restore_settings(world: &World, copy: &[u8]) {
-    let layout = world.node.layout;
-    let buffers = layout.settings(0) as usize..layout.settings(SettingsWord::BUFFERS - 1) as usize;
-    let word = SETTINGS_WORD as usize;
-    for bytes in [word..word + 8, buffers.start..buffers.end + SettingsWord::BUFFER_LEN] {
-        world.node.memory.borrow_mut()[bytes.clone()].copy_from_slice(&copy[bytes]);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Faults of the wardens and of their rolls, while only its pleas keep a client's seat.
+//! Faults of the wardens and changes of their list, while only its pleas keep a client's seat.
 
 use std::rc::Rc;
 
@@ -6,11 +6,11 @@ use keelring_protocol::base::timing::LEASE;
 
 use super::{Cast, run, run_on, scenario};
 use crate::Outcome;
-use crate::actors::fleet;
+use crate::actors::{fleet, wardens};
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::faults::slow_link;
-use crate::suites::staging::inject;
+use crate::suites::staging::{inject, restore_settings};
 use crate::world::council::Warden;
 use crate::world::injection::Kind;
 
@@ -22,9 +22,9 @@ scene!("pleas/deaf-minority", 0..12, |seed, traced| {
     with_voters([3, 5][seed as usize % 2], seed, traced, deaf_minority)
 });
 scene!("pleas/slow-voter", 0..8, |seed, traced| with_voters(3, seed, traced, slow_voter));
-scene!("pleas/stale-roll", 0..4, |seed, traced| with_voters(3, seed, traced, stale_roll));
-scene!("pleas/standby", 0..4, |seed, traced| with_voters(1, seed, traced, standby));
-scene!("pleas/standby-alone", 0..4, |seed, traced| with_voters(1, seed, traced, standby_alone));
+scene!("pleas/stale-list", 0..4, |seed, traced| with_voters(3, seed, traced, stale_list));
+scene!("pleas/moved-voter", 0..4, |seed, traced| with_voters(1, seed, traced, move_the_voter));
+scene!("pleas/unnoticed-move", 0..4, |seed, traced| with_voters(1, seed, traced, move_unnoticed));
 scene!("pleas/new-voter", 0..4, |seed, traced| with_voters(1, seed, traced, new_voter));
 scene!("pleas/council-grows", 0..8, |seed, traced| with_voters(1, seed, traced, council_grows));
 
@@ -126,15 +126,23 @@ async fn slow_voter(cast: &Cast) {
     cast.expect_kept().await;
 }
 
-/// One server's roll is from the time when the first warden voted alone. That warden hears no plea.
-async fn stale_roll(cast: &Cast) {
+/// One server's map is from the time when the first warden voted alone. That warden hears no plea.
+async fn stale_list(cast: &Cast) {
+    let (world, server) = (cast.world(), &cast.pool[cast.variant as usize % 2]);
+    fleet::relist(world, 0..1);
+    world.sleep(ms(2_000)).await;
+    let earlier = server.node.memory.borrow().clone();
+    fleet::relist(world, 0..3);
+    world.sleep(ms(2_000)).await;
+    wardens::kill(world, ms(70_000));
+    restore_settings(server, &earlier);
     cast.part_from(&cast.voter(0), 70_000);
     cast.cut_from(1, 70_000);
     cast.expect_kept().await;
 }
 
-/// A standby becomes the only voter while the client can read no roll.
-async fn standby(cast: &Cast) {
+/// The only warden moves to another address while the client can read no map.
+async fn move_the_voter(cast: &Cast) {
     let world = cast.world();
     fleet::start_voter(&cast.pool, 1);
     world.sleep(ms(2_000)).await;
@@ -145,23 +153,31 @@ async fn standby(cast: &Cast) {
     make_only_voter(cast, 0);
 }
 
-/// The same, and the client has lost the old voter, which could have named the new one.
-async fn standby_alone(cast: &Cast) {
+/// The same, and the client has lost the old voter, which could have named the new one. It reaches nobody that it
+/// knows of, and keeps its seat for a whole lease from the move.
+async fn move_unnoticed(cast: &Cast) {
+    let world = cast.world();
     cast.part_from(&cast.voter(0), 72_000);
-    standby(cast).await;
+    fleet::start_voter(&cast.pool, 1);
+    world.sleep(ms(2_000)).await;
+    cast.cut_from(3, 70_000);
+    world.sleep(ms(5_000)).await;
+    make_only_voter(cast, 1);
+    cast.expect_back(ms(30_000), ms(40_000)).await;
+    make_only_voter(cast, 0);
 }
 
-/// A standby that has never heard the client becomes the only voter. The client reaches it 20 s later.
+/// A warden that has never heard the client becomes the only voter. The client reaches it 20 s later.
 async fn new_voter(cast: &Cast) {
-    let (world, standby) = (cast.world(), fleet::start_voter(&cast.pool, 1));
-    cast.part_from(&standby, 55_000);
+    let newcomer = fleet::start_voter(&cast.pool, 1);
+    cast.part_from(&newcomer, 55_000);
     cast.plead(40_000).await;
     make_only_voter(cast, 1);
     cast.expect_kept().await;
     make_only_voter(cast, 0);
 }
 
-/// While the client can read no roll, two voters join the only one. That one may then die.
+/// While the client can read no map, two voters join the only one. That one may then die.
 async fn council_grows(cast: &Cast) {
     let (world, first) = (cast.world(), cast.voter(0));
     cast.cut_from(3, 90_000);
