@@ -22,10 +22,10 @@ pub struct Standing {
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub settings_changed: Notify,
+    /// The words with the required level and the level in use, as last read.
+    pub level_words: Cell<[u64; 2]>,
     /// The incarnation of the node that last caught up, as last read.
     pub caught_up: Cell<Option<u64>>,
-    /// Whether this session is an upgrade's, which alone may read a region under an upgrade's claim.
-    pub is_upgrader: Cell<bool>,
 }
 
 impl Standing {
@@ -37,8 +37,8 @@ impl Standing {
             format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
+            level_words: Cell::default(),
             caught_up: Cell::new(None),
-            is_upgrader: Cell::new(false),
         }
     }
 }
@@ -51,9 +51,7 @@ impl Connection {
         settings_word: u64,
     ) -> Result<(), Unusable> {
         self.standing.format_word.set(FormatWord(format_word));
-        if !(self.standing.is_upgrader.get() && FormatWord(format_word).is_upgrade()) {
-            FormatWord(format_word).admits(self.layout.format_id)?;
-        }
+        FormatWord(format_word).admits(self.layout.format_id)?;
         let settings_word = SettingsWord::from_word(settings_word);
         if self.standing.settings_word.replace(settings_word) != settings_word {
             self.standing.settings_changed.notify();

@@ -1,8 +1,9 @@
-//! The three decisions with which an era can begin: a new pool, a log that goes on, and one that is rebuilt.
+//! The decisions with which an era can begin: a new pool, an upgraded one, a log that goes on, and one that is rebuilt.
 
 use super::State;
 use crate::council::WardenList;
 use crate::map::groups::Trust;
+use crate::map::import::Import;
 use crate::map::servers::{FormatRecord, Revision};
 use crate::map::view::Map;
 use crate::planted;
@@ -25,6 +26,8 @@ pub struct Findings {
     pub map: Map,
     /// Each member that has a region of that map's history, with the region's format and its mark.
     pub regions: Vec<(usize, FormatRecord, u64)>,
+    /// The maps of those that are ahead.
+    pub forgotten: Vec<Map>,
     /// The members that an operator has given up.
     pub lost: Vec<usize>,
 }
@@ -36,6 +39,24 @@ impl State {
             *self.map = Map { history, ..first };
             self.begin(era, Revision::default());
         }
+    }
+
+    /// Takes over an upgraded pool, unless the log has one. Fails if that is another.
+    pub fn import(
+        &mut self,
+        Import { map, geometries, groups }: Import,
+        era: &Era,
+    ) -> Result<(), String> {
+        if !self.map.has_servers() || planted!("late-import-replaces-the-pool") {
+            *self.map = map;
+            geometries.into_iter().for_each(|(server, it)| _ = self.geometries.insert(server, it));
+            self.groups.import(groups);
+            self.begin(era, Revision::default());
+            self.list_bygones();
+        } else if self.map.is_foreign_to(&map) {
+            return Err("the wardens have another pool; start them on empty directories".into());
+        }
+        Ok(())
     }
 
     /// Goes on with a log of which no server is ahead. The caller has found that safe.
@@ -54,7 +75,7 @@ impl State {
     /// closed until the leader has taken in every server's shares.
     pub fn rebuild(
         &mut self,
-        Findings { map, regions, lost }: &Findings,
+        Findings { map, regions, forgotten, lost }: &Findings,
         era: &Era,
     ) -> Result<(), String> {
         let (before, mut next) = ((*self.map).clone(), self.next_map());
@@ -65,8 +86,12 @@ impl State {
             next.clone_from(map);
         }
         next.outdo(map.revision, era.number);
+        if !planted!("rebuild-drops-a-forgotten-map") {
+            forgotten.iter().for_each(|it| next.absorb(it));
+        }
         regions.iter().for_each(|(server, format, _)| next.accept_format(*server, format));
         next.give_up(lost)?;
+        next.expect_room()?;
         regions.iter().for_each(|&(.., mark)| self.lineage.accept(mark));
         self.groups.follow(&before, &next, false);
         self.groups.demand_proofs(&before, &next);
