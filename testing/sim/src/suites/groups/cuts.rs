@@ -187,8 +187,17 @@ play!(
 );
 
 // The wardens' disks go back to before a join, while that member sleeps under a long lease. It wakes up, or never does.
-play!("groups/forgotten-sleeper", "1 server, 120 s to a term, steady: a join 4s; a seal 0; wardens saved; b join 4s; b seal 0; a exit; wait 1s;
-    b pause 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 35s; sealed 2; [wait 20s; b list; b leave; expires|b crash; expires after 80s]");
+// They forget the other member's exit too. From seed 4 on nobody has seen its end, so it gets its own lease from the last leader's start.
+scene!("groups/forgotten-sleeper", 0..8, |seed, traced| {
+    let text = "1 server, 120 s to a term, steady: a join 4s; a seal 0; wardens saved; b join 4s; b seal 0; a exit; wait 1s;
+        b pause 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 35s; sealed 2; [wait 20s; b list; b leave; expires after $T|b crash; expires after 80s]";
+    let rest_of_lease = if seed / 4 % 2 == 0 { "0s" } else { ["45s", "65s"][seed as usize % 2] };
+    super::stage::run(&text.replace("$T", rest_of_lease), seed, traced)
+});
+
+// A sleeping member's only seat goes with its server's memory. A leader that has never seen that seat grants it its lease.
+play!("groups/seatless-member-under-a-new-leader", "2 servers, 120 s to a term, steady: down 1 5s; a start; a cut 1 1h; wait 6s; b start; b join 4s; b seal 1;
+    a join 4s; b exit; wait 2s; a pause 1h; wipe 0; [leader killed 1s|leader deposed 1s|wardens restarted 1s]; wait 110s; sealed 1; lapsing; back 25s");
 
 // Most wardens have seen a member's end, so no silent server can hide it, and its long lease does not count.
 play!(

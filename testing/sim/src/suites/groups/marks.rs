@@ -29,3 +29,34 @@ play!(
 // The disks go back unnoticed, and every server loses its memory. A running member gets no empty list.
 play!("groups/member-outlives-all-proof", "[1 server, steady: let L 0|3 servers, steady: let L 0,1,2]; [wait 0s|b:other join 1h];
     wardens saved; a join 1h; a seal 0; leader killed 5s; blank $L 1s; wardens restored 2s; wait 40s; a too-late list");
+
+// A power cut strikes everything, and one server stays away. It has lost its memory too, or has not. Nobody runs a command.
+play!("groups/power-cut", "[3 servers, steady: let L 0,1 S 2|5 servers, steady: let L 0,1,2,3 S 4];
+    a join 1h; a seal 0; a seal $S; a crash; leader killed 5s; blank $L 1s; [down $S 120s|blank $S 120s]; wardens restarted 2s; wait 40s; deciding;
+    b start; b:other join 1h; b:other seal 0; b:other read; b:other free; b:other seal 0; wait 120s; b:other list; b join 1h; b list");
+
+// The same on disks that have gone back unnoticed, so the server that stayed away is ahead. New decisions overtake its mark's index.
+// It keeps its mark and its parcel until an operator recovers, and the parcel's group then says that it was forgotten.
+play!("groups/return-while-ahead", "3 servers, 96 slots, steady: [wardens saved; a join 1h|a join 1h; wardens saved]; a seal 2; a exit; wait 4s; leader killed 5s;
+    blank 0,1 1s; down 2 60s; wardens restored 2s unattended; wait 40s; deciding; b start; 9 times b:other% join 1h then b:other% seal 0;
+    [wait 0s|leader killed 25s]; ahead 2 90s; holds 2 1; recover; wait 5s; b join 1h; b list; b read; holds 2 1");
+
+// Old or empty disks start beside servers that all answer. Nothing is decided for as long as no operator comes.
+play!("groups/no-decision-before-a-recovery", "[1 server|3 servers], steady: [wait 0s|wardens saved]; a join 1h; a seal 0; a seal 0; wardens restored 1s unattended;
+    wait 5s; b cannot join 1h; a cannot list; a cannot close; a read; a free; [wait 0s|leader killed 1s|wardens restarted 1s]; ahead 0 60s; waiting; sealed 1;
+    recover; deciding; b join 1h; b tidy");
+
+// The leader is cut off between a rebuild and its marks, so the command must not succeed.
+play!(
+    "groups/unmarked-recovery",
+    "1 server, steady: a join 1h; a seal 0; wardens restored 1s unattended; wait 2s;
+    & at verb leader 0 0 cut_both 20s settings; recover; wait 25s; recover; a list"
+);
+
+// The leader is slow to reach the server of a first seal. That server must show the share's mark, since the others may lose theirs.
+play!("groups/share-before-its-own-mark", "3 servers, steady: a join 1h; a grab 2; wait 2s; wardens saved; leader far 100ms from 2; let N [#4];
+    [leader reset; wait 0s~1s|& rack 0 east; wait 0s~20ms]; a seal; ahead 2 0s; leader killed 5s; blank 0,1 1s; down 2 40s; wardens restored 2s; wait 60s; a list");
+
+// A rebuild waits for a silent server, which alone knows a group.
+play!("groups/recovery-beside-a-silent-server", "3 servers, steady: a join 1h; a seal 2; a exit; down 2 30s; wardens restored 1s unattended; wait 2s;
+    recover; waiting; wait 30s; recover; b start; b join 1h; b tidy");

@@ -1,8 +1,11 @@
 //! Promise 7: a drain loses no parcel, a pair survives a server or a rack, and what was freed stays so.
 
+use futures_util::FutureExt;
+use keelring_protocol::lease::Seat;
+
 use super::stage::perform;
-use crate::Outcome;
 use crate::base::rng::Rng;
+use crate::{Outcome, fabric};
 
 // Roots, leaves and pairs leave a server, and then their hosts and their index's too.
 play!("moves/drain", "4 servers, checked, [tcp|rdma]: a join 1h; a seal 0; a seal 0,1; a seal 1,0,2; a pair 0,1; a pair 1,2,0,3; [wait 0s|a exit];
@@ -267,13 +270,21 @@ play!(
     4 times a:other% join 1h then a:other% seal 0; leader far 200ms for 400s; drain 0; wait 400s; remove 0 from 1ms"
 );
 
-// The host with the most free pages has no seat for a porter.
-play!(
-    "moves/host-without-a-seat",
-    "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
-    b alone 1h; c alone 1h; d alone 1h;
-    wait 50s; drain 0; wait 40s; remove 0 from 1ms"
-);
+// The host with the most free pages has no seat for a porter. Clients have all of theirs, and another warden has the wardens'.
+scene!("moves/host-without-a-seat", 0..2, |seed, traced| {
+    let text = "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
+        b alone 1h; c alone 1h; d alone 1h";
+    let text = if seed % 2 == 1 { text.replacen(':', ", unheard:", 1) } else { text.into() };
+    perform(text, seed, traced, false, async |stage| {
+        let (host, process) = (&stage.pool[2], stage.pool[2].new_operator());
+        let conn = fabric::server(host, &process).open().await.expect("it answers");
+        let mut seat =
+            Seat::join_as_warden(&conn, "warden", process.id()).await.expect("it is free");
+        let steps = stage.play("wait 50s; drain 0; wait 40s; remove 0 from 1ms");
+        seat.keep_during(&conn, steps.map(Ok)).await.expect("nobody takes the seat");
+        seat.release(&conn).await.expect("it answers");
+    })
+});
 
 // One rack of two drains, so its pair stays there, under a name that needs an index. The other rack falls silent.
 play!(

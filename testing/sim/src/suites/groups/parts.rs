@@ -190,13 +190,16 @@ scene!("groups/just-removed", 0..16, |seed, traced| {
     )
 });
 
-// A reference of a larger pool names a server that this pool has never had. This pool's map is fixed, so the
-// pool file decides. The suite `foundings` asks a pool that has had wardens.
+// A reference of a larger pool names a server that this pool has never had. No server's map proves that, since
+// each may have missed an addition. So the client says at once that it cannot tell, and never that the parcel is gone.
 scene!("groups/unknown-server", 0..4, |seed, traced| {
     World::run_pool(vec![Scenario::calm(seed, 16, 2, 1, 16); 2], traced, async |pool| {
         let client = Client::start_on(pool, Policy::PLAIN);
         pool[0].sleep(ms(1_000)).await;
-        if client[0].parcels.is_absent(pool.len()).await != Ok(true) {
+        let began = pool[0].now();
+        if client[0].parcels.is_absent(pool.len()).await.is_ok() {
+            pool[0].fail("guessed", "a server of which no map has heard is judged".into());
+        } else if pool[0].now() > began + ms(100) {
             pool[0].fail("hung", "a server that never existed is waited for".into());
         }
     })

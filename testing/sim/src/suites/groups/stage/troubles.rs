@@ -40,8 +40,10 @@ pub(in crate::suites::groups) struct Saved {
     ahead: BTreeMap<usize, u64>,
     /// Whether no operator sees to old disks.
     is_unattended: bool,
-    /// When a fault last struck a leader's links, and when an operator last ran `recover`.
+    /// When a fault last struck a leader's links.
     leader_struck_at: Time,
+    /// How many runs of `recover` are under way, and until when an earlier one may take effect.
+    recoveries: usize,
     recovered_at: Time,
     /// The servers that are stopped for good, and not yet removed.
     abandoned: BTreeSet<usize>,
@@ -228,6 +230,7 @@ impl Stage {
                     );
                 }
             }
+            "ahead" => self.expect_ahead(words.number(), words.span()).await,
             "recover" => self.recover().await,
             "waiting" | "deciding" if old_disks::is_current(world) == (verb == "waiting") => {
                 world.fail("guessed", format!("the wardens are not {verb}"));

@@ -16,6 +16,9 @@ use crate::world::World;
 /// How long the operator takes to notice a trouble, and to try again.
 const REACTION: Duration = ms(300);
 
+/// For so long a request may arrive again.
+const ECHO: Duration = ms(3_100);
+
 pub(super) fn is_current(world: &World) -> bool {
     world.council.state.borrow().is_current_in(world.council.current_era().id)
 }
@@ -24,20 +27,59 @@ fn mark(world: &World) -> u64 {
     world.node.header().map_or(0, |_| world.node.word(Layout::MARK_WORD))
 }
 
+/// Whether a server has a mark of the latest era. The eras of a run have rising ids, which lie above a mark's index.
+fn has_a_new_mark(world: &World) -> bool {
+    mark(world) >= world.council.state.borrow().mark() & !u64::from(u32::MAX)
+}
+
 impl Stage {
+    /// Runs a command, and gives it up if the wardens make a cold start or a leader dies under it.
+    async fn ask<T: 'static>(&self, ask: impl AsyncFnOnce(&Operator) -> T + 'static) -> Option<T> {
+        let (world, running) = (self.world(), operator::start(&self.pool, ask));
+        let (era, until, mut pause) = (world.council.era.get(), world.now() + ms(20_000), ms(1));
+        while !running.has_ended() && world.council.era.get() == era && world.now() < until {
+            world.sleep(pause).await;
+            pause = ms(20).min(2 * pause);
+        }
+        running.kill().filter(|_| world.council.era.get() == era)
+    }
+
     /// Runs `keelring recover`, and gives up the servers that the play has abandoned.
     pub(super) async fn recover(&self) {
-        self.saved.borrow_mut().recovered_at = self.world().now();
-        let lost = Vec::from_iter(self.saved.borrow().abandoned.iter().copied());
-        let recover = async move |it: &Operator| it.recover(&lost).await;
-        let outcome = operator::start(&self.pool, recover).outcome().await;
-        trace!(self.world(), "operator", "recovers: {outcome:?}");
+        let (world, lost) = (self.world(), Vec::from_iter(self.saved.borrow().abandoned.clone()));
+        self.saved.borrow_mut().recoveries += 1;
+        let outcome = self.ask(async move |it: &Operator| it.recover(&lost).await).await;
+        trace!(world, "operator", "recovers: {outcome:?}");
+        let mut saved = self.saved.borrow_mut();
+        (saved.recoveries, saved.recovered_at) = (saved.recoveries - 1, world.now() + ECHO);
+        let map = wardens::map(world);
+        let is_behind = |&at: &usize| mark(&self.pool[at]) > 0 && !has_a_new_mark(&self.pool[at]);
+        if outcome.is_some_and(|it| it.is_ok())
+            && 2 * map.members().filter(is_behind).count() > map.members().count()
+        {
+            world.fail("guessed", "a recovery is confirmed that most servers do not show".into());
+        }
     }
 
     /// Whether `keelring doctor` says that the wardens wait for something.
     pub(super) async fn is_troubled(&self) -> bool {
-        let ask = async |it: &Operator| it.troubles().await;
-        operator::start(&self.pool, ask).outcome().await.is_ok_and(|it| it.wait.is_some())
+        let troubles = self.ask(async |it: &Operator| it.troubles().await).await;
+        troubles.and_then(Result::ok).is_some_and(|it| it.wait.is_some())
+    }
+
+    /// Demands that a server has a later mark than the saved disks, and that it keeps that and its format for so long.
+    pub(super) async fn expect_ahead(&self, server: usize, span: Duration) {
+        let (world, before) = (&self.pool[server], mark(&self.pool[server]));
+        if before <= self.saved.borrow().disks.mark() {
+            world.fail("guessed", "a server does not show that the saved disks are old".into());
+        }
+        world.sleep(span).await;
+        if mark(world) != before {
+            world.fail(
+                "guessed",
+                "the leader has marked or formatted a server that is ahead".into(),
+            );
+        }
     }
 
     /// Sees to wardens that start on old disks after `span`, until every server has a mark of their new era.
@@ -46,24 +88,20 @@ impl Stage {
         let turn = self.saved.borrow().restores;
         self.world().spawn(async move {
             world.sleep(span + REACTION).await;
-            let is_ours = || stage.saved.borrow().restores == turn && !stage.saved.borrow().is_unattended;
-            let mut first_mark = None;
+            let is_ours =
+                || stage.saved.borrow().restores == turn && !stage.saved.borrow().is_unattended;
             while is_ours() {
                 let is_troubled = stage.is_troubled().await;
                 if !is_ours() {
                     return;
-                } else if stage.saved.borrow().recovered_at < since {
-                    stage.expect_no_decision(since);
                 }
+                stage.expect_no_decision(since);
                 if is_troubled {
                     stage.recover().await;
-                } else if is_current(&world) {
-                    let first = *first_mark.get_or_insert(world.council.state.borrow().mark());
-                    // The eras of a run have rising ids, so an earlier era's marks are far lower.
-                    let is_new = |at: usize| mark(&stage.pool[at]) >= first & !u64::from(u32::MAX);
-                    if wardens::map(&world).members().all(is_new) {
-                        return;
-                    }
+                } else if is_current(&world)
+                    && wardens::map(&world).members().all(|at| has_a_new_mark(&stage.pool[at]))
+                {
+                    return;
                 }
                 world.sleep(REACTION).await;
             }
@@ -80,9 +118,13 @@ impl Stage {
                 && it.node.troubled_until() <= since
                 && !it.is_removed.get()
         };
-        let must_wait = (is_empty || saved.leader_struck_at < since) && self.pool.iter().any(contradicts);
-        if must_wait && is_current(world) {
-            world.fail("guessed", "wardens with old disks decide beside a server that is ahead".into());
+        let must_wait =
+            (is_empty || saved.leader_struck_at < since) && self.pool.iter().any(contradicts);
+        if must_wait && is_current(world) && saved.recoveries == 0 && saved.recovered_at < since {
+            world.fail(
+                "guessed",
+                "wardens with old disks decide beside a server that is ahead".into(),
+            );
         }
     }
 
