@@ -151,8 +151,8 @@ impl Groups {
         (self.now.started_at, self.now.grace) =
             (self.now.serial, self.now.grace.max(millis(GRACE)));
         // A member may have come and gone since these disks were written, and have left no trace on a server.
-        for (_, group) in self.living.select(|_| !planted!("old-countdown-goes-on")) {
-            group.left = Left::Lately(self.now.serial);
+        if !planted!("old-countdown-goes-on") {
+            self.now.restarted = Left::Lately(self.now.serial);
         }
         *self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
@@ -241,12 +241,7 @@ impl Groups {
                 || label.as_ref().is_some_and(says_more)
                 || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
-        let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
-        if holder == Some(ghost) {
-            // The share is about to be marked as the ghost's, or else the wardens have forgotten that it is.
-            return self.get(ghost).is_some();
-        }
-        word.state != GroupState::Free && holder != Some(word.group)
+        word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
     }
 
@@ -259,7 +254,7 @@ impl Groups {
             let has_ended = word.state != GroupState::Live
                 || self.remains_of(id).next().is_some()
                 || self.bygones.get(&id) == Some(&true);
-            if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
+            if word.state != GroupState::Free {
                 if let Some(former) = self.taken.insert((server, place), id).filter(|&it| it != id)
                 {
                     self.ended.remove(&(server, former));
