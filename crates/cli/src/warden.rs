@@ -74,6 +74,15 @@ pub fn run(args: Args) -> Result<()> {
     let watched = warden.clone();
     let watch = std::thread::Builder::new().spawn(move || {
         while stopped.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+            if !is_stranded(&watched, &pool, &args.pool) {
+                continue;
+            }
+            // A restart could cost the wardens their majority, so the new servers' map comes first.
+            if let Ok(now) = args.pool.configuration()
+                && now.is_founded
+            {
+                watched.hear(&now.settings);
+            }
             if is_stranded(&watched, &pool, &args.pool) {
                 start_afresh("no known server answers, and the pool file has new ones");
             }
@@ -111,8 +120,7 @@ fn enrol_later(warden: &Weak<Warden>, place: &Place) {
     }
 }
 
-/// Whether the warden has missed the replacement of all its servers. It then starts afresh, and so believes
-/// nothing that a new warden would not.
+/// Whether the warden has missed the replacement of all its servers, or their move to other addresses.
 fn is_stranded(warden: &Warden, first: &Pool, file: &PoolFile) -> bool {
     !warden.stats().servers.iter().any(|server| server.reachable)
         && file

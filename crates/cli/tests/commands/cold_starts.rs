@@ -18,25 +18,27 @@ struct Machines {
     nodes: Vec<Process>,
     site: Site,
     file: PathBuf,
+    size: &'static str,
 }
 
 impl Machines {
     fn new(servers: usize) -> Machines {
-        let machines = Machines::blank(servers, 1);
+        let machines = Machines::blank(servers, 1, "8MiB");
         format(&machines.file, "format --seats 16");
         machines
     }
 
-    fn blank(servers: usize, wardens: usize) -> Machines {
+    fn blank(servers: usize, wardens: usize, size: &'static str) -> Machines {
         let site = Site::new("tide", servers, &[], Transport::Tcp, 0).unwrap();
         let site = site.with_wardens(wardens).unwrap();
-        let mut machines = Machines { nodes: Vec::new(), file: site.pool_file(), site };
+        let mut machines = Machines { nodes: Vec::new(), file: site.pool_file(), site, size };
         machines.nodes = (0..servers).map(|server| machines.node(server)).collect();
         machines
     }
 
     fn node(&self, server: usize) -> Process {
-        let line = format!("memnode --server {server} --size 8MiB --ends-with-pod {NEW_POD}");
+        let size = self.size;
+        let line = format!("memnode --server {server} --size {size} --ends-with-pod {NEW_POD}");
         let mut node = command(&self.file, &line);
         node.arg("--region").arg(self.site.region(server));
         start(node).0
@@ -267,6 +269,7 @@ fn adding_a_server_that_the_wardens_have_forgotten_destroys_no_parcel() {
     machines.file = older;
     let _warden = machines.lone_warden();
     machines.recover_from("their disks may be old");
+    eventually(|| admin::geometry(&machines.site.pool, 0).ok());
     machines.until("limit 1000");
     fails(&machines.file, &format!("server add {address}"), "--force");
 }

@@ -449,7 +449,12 @@ fn await_all_free(pool: &Pool, server: usize) {
 fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file() {
     let mut cluster = cluster(&three(1));
     let file = cluster.pool_file();
-    let [mut warden, mut second, mut third] = [(); 3].map(|()| warden(&file));
+    let said = std::fs::File::create(file.with_file_name("said")).unwrap();
+    let [mut warden, mut second, mut third] = [(); 3].map(|()| {
+        let mut warden = command(&file, "warden");
+        warden.stderr(said.try_clone().unwrap());
+        start(warden).0
+    });
     doctor_says(&file, &[HEALTHY]);
     let spare = format!(
         "memnode --listen 127.0.0.1:0 --size 64MiB --region {}",
@@ -475,6 +480,8 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     second.resume();
     third.resume();
     doctor_says(&file, &[HEALTHY]);
+    let said = std::fs::read_to_string(file.with_file_name("said")).unwrap();
+    assert!(!said.contains("starting afresh"), "{said}");
 }
 
 #[test]

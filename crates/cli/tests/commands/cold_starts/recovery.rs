@@ -173,7 +173,7 @@ fn a_needless_recovery_flags_no_group() {
 
 #[test]
 fn a_power_cut_of_everything_needs_no_operator_although_one_server_stays_away() {
-    let mut machines = Machines::blank(4, 3);
+    let mut machines = Machines::blank(4, 3, "192MiB");
     let (pool, file) = (machines.site.pool.clone(), machines.file.clone());
     let wardens = [(); 3].map(|()| warden(&file));
     succeeds(&file, "format");
