@@ -57,7 +57,24 @@ impl Leader {
     }
 
     /// Reads every member. Also says whether any is ahead.
-    async fn inquire(&self, found: Census, lost: &[usize]) -> Result<(Findings, bool), String> {
+    async fn inquire(&self, mut found: Census, lost: &[usize]) -> Result<(Findings, bool), String> {
+        loop {
+            let (findings, is_any_ahead) = self.read_members(found, lost).await?;
+            // A server that has only just begun to answer may have the newest map, and that other members.
+            let is_later = |it: &Map| it.revision() > findings.map.revision();
+            if !findings.forgotten.iter().any(is_later) || planted!("rebuild-misses-a-late-server")
+            {
+                return Ok((findings, is_any_ahead));
+            }
+            found = self.find_the_pool().await?;
+        }
+    }
+
+    async fn read_members(
+        &self,
+        found: Census,
+        lost: &[usize],
+    ) -> Result<(Findings, bool), String> {
         let Census { map, addresses, .. } = found;
         if let Some(server) =
             lost.iter().find(|&&it| !map.has_heard_of(it) && map.reserved_for(it).is_none())
@@ -112,7 +129,28 @@ impl Leader {
                 addresses[server]
             ));
         }
+        if is_any_ahead || !self.is_current() {
+            self.expect_no_forgotten_server(&map).await?;
+        }
         Ok((Findings { map, regions, forgotten, lost: given_up }, is_any_ahead))
+    }
+
+    /// Fails if our pool file has a silent server that the map lacks. Its addition may have been forgotten.
+    async fn expect_no_forgotten_server(&self, map: &Map) -> Result<(), String> {
+        for (server, address) in members(&self.around.file) {
+            let machine = self.around.added.get(&server).map(|it| it.machine);
+            if map.is_stranger(server, machine.filter(|&it| it != 0))
+                && let Err(fault) = (self.around.dial)(server, &address).open().await
+                && is_silence(&fault)
+                && !planted!("silent-added-server-is-forgotten")
+            {
+                return Err(format!(
+                    "server {server} ({address}) of the leader's pool file may know more than the others, but {fault}. \
+                     Start its node, or stop it for good, take it out of the wardens' pool files and restart them"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Finds the newest map, through our own and through the pool file, which may be newer than our disks.
