@@ -86,7 +86,8 @@ impl Fixture {
 
     /// Formats a server with shuffled ids. If no warden is running, one runs just for this.
     pub fn format(&self, server: usize, force: bool) -> keelring::Result<()> {
-        let is_governed = self.pool.wardens.addresses.iter().any(|it| TcpStream::connect(it).is_ok());
+        let is_governed =
+            self.pool.wardens.addresses.iter().any(|it| TcpStream::connect(it).is_ok());
         let _warden = (!is_governed).then(|| Warden::start(&self.pool));
         admin::format(
             &self.pool,

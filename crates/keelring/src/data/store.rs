@@ -262,3 +262,26 @@ impl StoreHost for &Shared {
         .map_err(classify)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, Pool};
+
+    #[test]
+    fn a_last_attempt_that_has_no_time_does_not_hide_a_silent_server() {
+        let pool = Pool::new("silent", vec!["127.0.0.1:1".into()]);
+        let shared = Shared::register(&pool, &Options::default()).unwrap();
+        let deadline = Duration::from_secs(1);
+        let options = StoreOptions::default().with_deadline(deadline);
+        let outcome = BlockingStore::new(&shared, options, None).persist::<()>(async |left| {
+            if left < deadline / 3 {
+                std::thread::sleep(left);
+                return Err(StoreError::TimedOut);
+            }
+            Err(classify((0, JobError::Unreachable)))
+        });
+        shared.unregister();
+        assert!(matches!(outcome, Err(Error::Busy(Busy::Unreachable(_)))), "{outcome:?}");
+    }
+}

@@ -120,7 +120,15 @@ fn is_refused_until_formatted(
     fails(&cluster.pool_file(), "status", "keelring format");
 
     let _warden = instrumented_warden(cluster, None);
-    cluster.format(0).unwrap();
+    // The holder has waited for a blank region as long as the wardens do, so their own format may come first.
+    if let Err(error) = cluster.format(0) {
+        let is_contested =
+            |it: &Error| matches!(it, Error::Unusable { reason: Unusable::Contested, .. });
+        assert!(
+            why == Unusable::Blank && error.downcast_ref().is_some_and(is_contested),
+            "{error:#}"
+        );
+    }
     let all = eventually(|| holder.ask(Order::Grab(PAGES)).ok());
     assert!(all.len() == PAGES && all.is_superset(held));
     assert_sound(cluster);

@@ -164,12 +164,23 @@ impl<H: StoreHost> Store<H> {
         &mut self,
         mut attempt: impl AsyncFnMut(Duration) -> Outcome<T, H>,
     ) -> Outcome<T, H> {
+        let (whole, mut silent) = (self.time_left(), None);
         loop {
-            match attempt(self.time_left()).await {
-                Ok(outcome) => return Ok(outcome),
-                Err(error) if planted!("stored-data-does-not-wait") => return Err(error),
-                Err(error) => self.recover(error).await?,
-            }
+            let left = self.time_left();
+            let error = match (attempt(left).await, silent) {
+                (Ok(outcome), _) => return Ok(outcome),
+                (Err(error), _) if planted!("stored-data-does-not-wait") => return Err(error),
+                // Waiting for silent servers has used most of the time, so they are the reason.
+                (Err(StoreError::TimedOut), Some(refusal)) if left < whole / 2 => {
+                    StoreError::Refused(refusal)
+                }
+                (Err(error), _) => error,
+            };
+            silent = match error {
+                StoreError::Refused(refusal @ Refusal::Unreachable(_)) => Some(refusal),
+                _ => None,
+            };
+            self.recover(error).await?;
         }
     }
 
