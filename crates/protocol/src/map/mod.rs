@@ -11,6 +11,8 @@ mod changes;
 mod codec;
 mod command;
 pub mod groups;
+#[doc(hidden)]
+pub mod import;
 mod lineage;
 mod region_run;
 mod request;
@@ -26,10 +28,10 @@ mod view;
 
 pub use command::{Command, Order};
 pub use region_run::RegionRun;
-#[doc(hidden)]
-pub use request::Reply;
 pub use request::Request;
 pub use request::Troubles;
+#[doc(hidden)]
+pub use request::{ImportPiece, ImportReply, Reply};
 pub use rows::{Batch, RowChange};
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub(crate) use servers::check_rack;
