@@ -82,7 +82,11 @@ impl Fleet {
         let files = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let (scratch, table) = (Scratch::new(64 << 20)?, Table::create(&workload.pool)?);
-        let warden_addresses = keelring::Pool::load(pool_file)?.wardens.addresses;
+        // An allocator that does nothing has no pool file.
+        let warden_addresses = match workload.pool.wardens {
+            0 => Default::default(),
+            _ => keelring::Pool::load(pool_file)?.wardens.addresses,
+        };
         let next = Assignment {
             client: machine.unwrap_or(0) * IDS_PER_MACHINE,
             role: Role::Drain,
