@@ -428,7 +428,9 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
-    let (fixture, twins) = (Fixture::new(""), [cluster(), cluster()]);
+    let (fixture, spec) = (Fixture::new(""), Workload::parse(SMALL).unwrap().pool);
+    // With one shuffle, clients in different lanes would never have the same ids.
+    let twins = [1, 8].map(|seed| Cluster::start(Path::new(LAB), &spec, seed).unwrap());
     fixture.shares([&twins[0].pool_file(), &twins[1].pool_file()]).into_iter().for_each(finish);
     assert!(fixture.report("merge 0.gz").1 && fixture.report("merge 1.gz").1);
     let (report, is_clean) = fixture.report("merge 0.gz 1.gz");
