@@ -88,10 +88,11 @@ impl Leader {
                 if conn.standing.history != map.history {
                     return Ok(None);
                 }
+                let own = load(&conn).await?.map;
                 let is_ahead = self.map().is_foreign_to(&map)
+                    || own.revision() > self.map().revision()
                     || self.read_mark(&conn).await.is_ok_and(|it| it.is_none());
-                let ahead = if is_ahead { Some(load(&conn).await?.map) } else { None };
-                Ok::<_, Fault>(Some((FormatRecord::of(&conn), mark, ahead)))
+                Ok::<_, Fault>(Some((FormatRecord::of(&conn), mark, is_ahead.then_some(own))))
             };
             (server, reading.await)
         };

@@ -9,10 +9,10 @@ use std::time::Duration;
 use keelring_control::Leader;
 use keelring_protocol::admin::Surroundings;
 use keelring_protocol::council::{
-    Deposed, Leadership, Office, Replicated, Unanswered, WardenList, Wardens,
+    Deposed, Leadership, Office, Replicated, Unanswered, WardenList, Wardens, decode,
 };
 use keelring_protocol::layout::CaughtUpWord;
-use keelring_protocol::map::{self, Batch, Era, Map, State};
+use keelring_protocol::map::{self, Batch, Era, Map, Request, State};
 use keelring_protocol::{Runtime, Server};
 use keelring_verbs::Pending;
 
@@ -362,12 +362,28 @@ impl Wardens for Line {
 pub(crate) struct Tapped<'a> {
     wardens: &'a dyn Wardens,
     steps_left: Cell<u32>,
+    counts: fn(&[u8]) -> bool,
     event: Cell<Option<Pending<'a, ()>>>,
 }
 
 impl<'a> Tapped<'a> {
     pub fn new(wardens: &'a dyn Wardens, step: u32, event: impl Future<Output = ()> + 'a) -> Self {
-        Tapped { wardens, steps_left: step.into(), event: Cell::new(Some(Box::pin(event))) }
+        Tapped {
+            wardens,
+            steps_left: step.into(),
+            counts: |_| true,
+            event: Cell::new(Some(Box::pin(event))),
+        }
+    }
+
+    /// The same, but only the calls count that ask for a commit.
+    pub fn at_commit(
+        wardens: &'a dyn Wardens,
+        step: u32,
+        event: impl Future<Output = ()> + 'a,
+    ) -> Self {
+        let counts = |request: &[u8]| matches!(decode(request), Some(Request::Commit(_)));
+        Tapped { counts, ..Tapped::new(wardens, step, event) }
     }
 
     async fn step(&self) {
@@ -383,6 +399,9 @@ impl Wardens for Tapped<'_> {
     }
 
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        if !(self.counts)(request) {
+            return self.wardens.call(request);
+        }
         Box::pin(async {
             self.step().await;
             let answer = self.wardens.call(request).await;

@@ -21,7 +21,6 @@ use crate::checker::Checker;
 use crate::run::faults::{restart_blank, slow_link};
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
-use crate::world::council::Trap;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
@@ -249,7 +248,7 @@ async fn begin_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
     world
 }
 
-/// The operator's link to a new server breaks after the format, and no warden runs. The operator
+/// The operator's link to a new server breaks after the format. The operator
 /// repeats the command only if it has failed.
 async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
     let world = begin_without_the_last(pool).await;
@@ -257,7 +256,7 @@ async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
     let add = async move |it: &Operator| it.add(&address, &format).await;
     world.is_removed.set(false);
     let adding = operator::start(pool, add.clone());
-    let failpoint = Failpoint::at_step("settings.claim", 0, Injection { kind, span: ms(3_000) });
+    let failpoint = Failpoint::at_step("settings.read", 0, Injection { kind, span: ms(3_000) });
     world.failpoints.arm(failpoint.only_for(&adding.facets[world.index]));
     if adding.outcome().await.is_err() {
         world.count_fault("add_repeated");
@@ -303,7 +302,7 @@ async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
     }
 }
 
-/// The leader is held up between a forced addition's reservation and its answer. Meanwhile an earlier addition
+/// The answer to a forced addition's reservation is held up. Meanwhile an earlier addition
 /// of that node ends, and a client begins to use it. The checker objects if that client loses its lease.
 async fn overtake_an_addition(pool: &[Rc<World>]) {
     let world = begin_without_the_last(pool).await;
@@ -311,26 +310,25 @@ async fn overtake_an_addition(pool: &[Rc<World>]) {
     world.sleep(ms(4_000)).await;
     world.is_removed.set(false);
     let add = async move |it: &Operator| it.add(&address, &format).await;
-    let trap = Rc::new(Trap { points_left: 1.into(), ..Trap::default() });
-    let has_formatted = Rc::<Signal>::default();
-    let (signal, awaited, own) = (has_formatted.clone(), trap.clone(), add.clone());
-    let early = operator::start(pool, async move |it: &Operator| {
-        let wait = async {
-            signal.raise();
-            awaited.sprung.wait().await;
-        };
-        own(&Operator { wardens: &wardens::Tapped::new(it.wardens, 4, wait), ..*it }).await
-    });
+    let [has_formatted, has_reserved, resume] = [(); 3].map(|()| Rc::<Signal>::default());
+    let start_held = |step, reached: Rc<Signal>, until: Rc<Signal>| {
+        let add = add.clone();
+        operator::start(pool, async move |it: &Operator| {
+            let wait = async {
+                reached.raise();
+                until.wait().await;
+            };
+            add(&Operator { wardens: &wardens::Tapped::at_commit(it.wardens, step, wait), ..*it })
+                .await
+        })
+    };
+    let early = start_held(2, has_formatted.clone(), has_reserved.clone());
     has_formatted.wait().await;
-    let (council, armed) = (world.council.clone(), trap.clone());
-    let late = operator::start(pool, async move |it: &Operator| {
-        let arm = async { _ = council.trap.replace(Some(armed)) };
-        add(&Operator { wardens: &wardens::Tapped::new(it.wardens, 2, arm), ..*it }).await
-    });
+    let late = start_held(1, has_reserved, resume.clone());
     _ = early.outcome().await;
     world.lends_since.set(Some(world.now()));
     expect_seats(world, &[Client::start_on(pool, Policy::PLAIN).remove(world.index)]).await;
-    trap.released.raise();
+    resume.raise();
     if let Err(error) = late.outcome().await {
         world.fail("stuck", format!("a second addition fails: {error:?}"));
     }

@@ -44,9 +44,9 @@ pub(super) async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool, f
                     Server { fabric, ..node }
                 }
             };
-            // The command reads the map, and then has the format recorded. No leader outlives that.
+            // No leader outlives the format's commit.
             let stop = async { wardens::kill(&formatted, FOR_GOOD) };
-            let wardens = &Tapped::new(it.wardens, 3, stop);
+            let wardens = &Tapped::at_commit(it.wardens, 1, stop);
             format(&Operator { dial: &dial, wardens, ..*it }).await
         });
         world.sleep(PATIENCE).await;
@@ -69,8 +69,8 @@ async fn miss_the_end_of_an_addition(pool: &[Rc<World>], has_warden: bool) {
     restart_blank(&pool[4], ms(0));
     let (address, shape, worlds) = (address(&pool[4]), lifecycle::shape(&pool[4]), pool.to_vec());
     let add = async move |it: &Operator| {
-        // The command reads the map, reserves the number, and then adds the server.
-        let wardens = &Tapped::new(it.wardens, 4, async {
+        // The command reserves the number, and then adds the server.
+        let wardens = &Tapped::at_commit(it.wardens, 2, async {
             worlds[1..3].iter().for_each(|world| pause(world));
             silence(&worlds[3]);
         });

@@ -150,6 +150,7 @@ async fn forget_a_lonely_map(pool: &[Rc<World>], seed: u64) {
             world.sleep(ms(60_000) + NOTICE).await;
         })
         .await;
+        expect_untouched(&pool[2..], expect_failure(pool, format(&pool[2], true))).await;
     } else {
         expect_no_decision(pool).await;
     }
@@ -162,7 +163,7 @@ async fn forget_a_lonely_map(pool: &[Rc<World>], seed: u64) {
 async fn finish_a_format_late(pool: &[Rc<World>], _: u64) {
     let world = &pool[0];
     restart_blank(&pool[1], ms(0));
-    let (late, resume) = start_held(pool, 3, format(&pool[1], false)).await;
+    let (late, resume) = start_held(pool, 1, format(&pool[1], false)).await;
     world.sleep(ms(1_000)).await;
     let old = disks(world);
     pause(world);
@@ -212,7 +213,7 @@ async fn restart_beside_a_blank(pool: &[Rc<World>], seed: u64) {
     expect_limits(pool, &["a", "later"]).await;
 }
 
-/// Starts a command that waits for the signal at this step of its dealings with the wardens.
+/// Starts a command that waits for the signal at this step of its commits.
 async fn start_held(
     pool: &[Rc<World>],
     step: u32,
@@ -221,7 +222,7 @@ async fn start_held(
     let (held, resume) = (Rc::<Signal>::default(), Rc::<Signal>::default());
     let (reached, signal) = (held.clone(), resume.clone());
     let running = operator::start(pool, async move |it: &Operator| {
-        let wardens = &Tapped::new(it.wardens, step, async {
+        let wardens = &Tapped::at_commit(it.wardens, step, async {
             reached.raise();
             signal.wait().await;
         });
@@ -237,7 +238,7 @@ async fn hold_a_removal_up(pool: &[Rc<World>], seed: u64) {
     until_done(pool, drain).await;
     world.sleep(NOTICE).await;
     wardens::leader(world).requests_cut.begin(world.now(), ms(20_000));
-    let (late, resume) = start_held(pool, 2, async |it: &Operator| it.remove(2, false).await).await;
+    let (late, resume) = start_held(pool, 0, async |it: &Operator| it.remove(2, false).await).await;
     let is_undone = seed % 2 == 1;
     if is_undone {
         let (address, shape) = (address(world), lifecycle::shape(world));
@@ -266,7 +267,7 @@ async fn hold_a_format_up(pool: &[Rc<World>], seed: u64) {
     serve(world, vec![0; old.len()], if case == 0 { 1 } else { 2 });
     let (late, resume) = match case {
         4 => start_an_untold_format(pool, world).await,
-        _ => start_held(pool, 2 + u32::from(case == 3), format(world, false)).await,
+        _ => start_held(pool, u32::from(case == 3), format(world, false)).await,
     };
     match case {
         // The command dies. The last format's memory is gone, so the leader repeats the job after four leases.
@@ -313,7 +314,7 @@ async fn start_an_untold_format(
     let (reached, signal, format) = (held.clone(), resume.clone(), format(world, false));
     let running = operator::start(pool, async move |it: &Operator| {
         let is_recorded = Cell::new(false);
-        let wardens = &Tapped::new(it.wardens, 3, async { is_recorded.set(true) });
+        let wardens = &Tapped::at_commit(it.wardens, 1, async { is_recorded.set(true) });
         let dial = |server, address: &str| match (it.dial)(server, address) {
             node if server == 0 && is_recorded.take() => {
                 reached.raise();
@@ -427,7 +428,7 @@ async fn miss_a_reservation(pool: &[Rc<World>], _: u64) {
     restart_blank(&pool[2], ms(0));
     let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
     let add = async move |it: &Operator| it.add(&address, &shape).await;
-    let (late, resume) = start_held(pool, 2, add.clone()).await;
+    let (late, resume) = start_held(pool, 0, add.clone()).await;
     pause(&pool[1]);
     resume.raise();
     _ = late.outcome().await;
@@ -456,8 +457,8 @@ async fn overtake_an_addition(pool: &[Rc<World>], _: u64) {
     restart_blank(&pool[2], ms(0));
     let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
     let add = async move |it: &Operator| it.add(&address, &shape).await;
-    let (first, resume_first) = start_held(pool, 4, add.clone()).await;
-    let (_second, resume_second) = start_held(pool, 3, add).await;
+    let (first, resume_first) = start_held(pool, 2, add.clone()).await;
+    let (_second, resume_second) = start_held(pool, 1, add).await;
     resume_first.raise();
     first.outcome().await.expect("every server answers");
     expect_leases_kept(&start_client(pool).await, async { resume_second.raise() }).await;

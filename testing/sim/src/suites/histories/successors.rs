@@ -120,8 +120,8 @@ async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> [Vec<u8>; 
     let (address, shape, worlds) = (address(&pool[1]), lifecycle::shape(&pool[1]), pool.to_vec());
     let add = async move |it: &Operator| {
         let earlier = Cell::default();
-        // The command reads the map, reserves the number, and then adds the server.
-        let wardens = &Tapped::new(it.wardens, 4, async {
+        // The command reserves the number, and then adds the server.
+        let wardens = &Tapped::at_commit(it.wardens, 2, async {
             paused.iter().for_each(|&server| pause(&worlds[server]));
             earlier.set([0, 2].map(|server| memory(&worlds[server])));
         });
