@@ -781,7 +781,11 @@ async fn begin_beside_a_pool(pool: &[Rc<World>], case: u64) {
         _ => survivor.node.memory.borrow_mut()[8..12].copy_from_slice(&12u32.to_le_bytes()),
     }
     pool.iter().filter(|it| it.index != survivor.index).for_each(|it| restart_blank(it, ms(0)));
+    // The wardens' own pool file may lack that server.
+    world.orders.unlisted.set(Some(survivor.index).filter(|_| world.rng.percent(50)));
     wardens::wipe(world);
+    wardens::start(world);
+    world.orders.unlisted.take();
     // Only a pool that cannot be used as it is may be given up by force.
     let outcome = operator::start(pool, format(world, case < 2)).outcome().await;
     if outcome.is_ok() || wardens::map(world).has_servers() {

@@ -256,7 +256,7 @@ async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
     let add = async move |it: &Operator| it.add(&address, &format).await;
     world.is_removed.set(false);
     let adding = operator::start(pool, add.clone());
-    let failpoint = Failpoint::at_step("settings.read", 0, Injection { kind, span: ms(3_000) });
+    let failpoint = Failpoint::at_step("settings.catch_up", 0, Injection { kind, span: ms(3_000) });
     world.failpoints.arm(failpoint.only_for(&adding.facets[world.index]));
     if adding.outcome().await.is_err() {
         world.count_fault("add_repeated");

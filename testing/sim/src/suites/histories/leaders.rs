@@ -26,6 +26,7 @@ scene!("histories/lonely-map", 0..8, |seed, traced| play(seed, traced, forget_a_
 scene!("histories/blank-witness", 0..4, |seed, traced| play(seed, traced, restart_beside_a_blank));
 scene!("histories/unmarked-witness", 0..4, |seed, traced| play(seed, traced, finish_a_format_late));
 scene!("histories/unmarked-map", 0..4, |seed, traced| play(seed, traced, forget_an_eviction));
+scene!("histories/forgotten-format", 0..4, |seed, traced| play(seed, traced, forget_a_format));
 scene!("histories/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
 scene!("histories/half-a-format", 0..30, |seed, traced| play(seed, traced, hold_a_format_up));
 scene!("histories/running-on", 0..4, |seed, traced| play(seed, traced, remove_a_paused_node));
@@ -179,6 +180,22 @@ async fn finish_a_format_late(pool: &[Rc<World>], _: u64) {
     expect_limits(pool, &["a"]).await;
 }
 
+/// Only its own region knows of a format that the wardens forget. It lends nothing until their log is rebuilt.
+async fn forget_a_format(pool: &[Rc<World>], _: u64) {
+    let (world, old) = (&pool[2], disks(&pool[2]));
+    pool.iter().for_each(|it| wardens::leader(it).requests_cut.begin(it.now(), ms(20_000)));
+    restart_blank(world, ms(0));
+    start_an_untold_format(pool, world).await.0.kill();
+    pause(world);
+    wardens::restart_with(world, old, ms(0));
+    set_limit(pool, "later").await;
+    world.executor.sleep_until(world.node.away.until()).await;
+    expect_no_seat(pool, 2).await;
+    until_done(pool, recover).await;
+    start_client(pool).await;
+    expect_limits(pool, &["later"]).await;
+}
+
 /// An eviction leaves no mark, so only the servers' maps show that the wardens' disks are old.
 async fn forget_an_eviction(pool: &[Rc<World>], _: u64) {
     let (world, old, client) = (&pool[0], disks(&pool[0]), ClientId(7));
@@ -305,7 +322,7 @@ async fn hold_a_format_up(pool: &[Rc<World>], seed: u64) {
     }
 }
 
-/// Starts a format whose first connection after its region is published waits for the signal.
+/// Starts a format that waits, once its region is published, to tell any server. It does so at the signal.
 async fn start_an_untold_format(
     pool: &[Rc<World>],
     world: &Rc<World>,
@@ -313,10 +330,11 @@ async fn start_an_untold_format(
     let (held, resume) = (Rc::<Signal>::default(), Rc::<Signal>::default());
     let (reached, signal, format) = (held.clone(), resume.clone(), format(world, false));
     let running = operator::start(pool, async move |it: &Operator| {
-        let is_recorded = Cell::new(false);
-        let wardens = &Tapped::at_commit(it.wardens, 1, async { is_recorded.set(true) });
+        let to_hold = Cell::new(0);
+        let wardens = &Tapped::at_commit(it.wardens, 1, async { to_hold.set(it.file.len()) });
         let dial = |server, address: &str| match (it.dial)(server, address) {
-            node if server == 0 && is_recorded.take() => {
+            node if to_hold.get() > 0 => {
+                to_hold.update(|count| count - 1);
                 reached.raise();
                 Server {
                     fabric: Box::new(HeldUp { fabric: node.fabric, resume: signal.clone() }),
