@@ -1,6 +1,6 @@
 # A model of the plain cold start and the rebuild
 
-**This design is not built yet.** It is to replace the provisional map: the wardens' log is current, or they commit nothing, and one command rebuilds it from the servers. We modelled it first, in [`rebuild.pml`](../testing/models/rebuild.pml).
+**[Entry 870](870-one-authority.md) has built this design.** It replaces the provisional map: the wardens' log is current, or they commit nothing, and one command rebuilds it from the servers. We modelled it first, in [`rebuild.pml`](../testing/models/rebuild.pml).
 
 ## The first draft
 

@@ -19,6 +19,7 @@ These entries explain today's design, in the order in which to read them.
 | 420 | [A client has a few homes, which it chooses freely](420-homes.md) | Why a client's cost does not grow with the pool. |
 | 83 | [Parcels are more slots](83-parcels-are-more-slots.md) | How data outlives its writer, by the same steps as a return. |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | Why the list of servers needs Raft, and what else we tried. |
+| 870 | [The wardens come first, and decide only with a current log](870-one-authority.md) | Why a pool needs its wardens before its first format. |
 | 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | Who ends a job's group, and why six rules among the clients were a wrong guess. |
 | 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | How a parcel has two copies, and moves under one reference. |
 | 310 | [Ask the hypervisor, and no other server, whether a machine was restored](310-ask-the-hypervisor.md) | How a restored server is kept out, and why witnesses were a wrong guess. |
@@ -33,7 +34,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 - An option that is marked "on paper" or "not built" was only reasoned about, and never run.
 - A figure belongs to the commit that is named beside it. [Performance](../docs/performance.md) has the present figures.
 - A command is given as it was run at that commit. `keelring bench` and `keelring sim` have since become `keelring-lab bench` and `keelring-lab sim`.
-  [Decision 39](39-vocabulary-and-layout.md) translates the other old names, and [the glossary](../docs/architecture.md#glossary) defines the present ones.
+  [Decision 39](39-vocabulary-and-layout.md) and [decision 873](873-the-fields-words.md) translate the other old names, and [the glossary](../docs/architecture.md#glossary) defines the present ones.
 - The baseline, a plain ring with one page in each slot, is commit `f77fd30`. [The old changelog](changes-up-to-325c1a76.md) goes up to `325c1a76`.
 
 ## The ring and the ledger
@@ -252,23 +253,23 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | changed by 380 |
 | 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
 | 370 | [The wardens decide, with `openraft` and `redb`](370-wardens-decide-with-raft.md) | stands |
-| 691 | [A lone voter waits a moment for its standby](691-a-lone-voter-waits-for-its-standby.md) | stands |
+| 691 | [A lone voter waits a moment for its standby](691-a-lone-voter-waits-for-its-standby.md) | **gone**; see 880 |
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
-| 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
-| 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
+| 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | **gone**; see 880 |
+| 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | changed by 870 |
 | 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
-| 713 | [The wardens believe their log exactly when the marks prove it](713-the-log-is-believed-when-the-marks-prove-it.md) | stands |
+| 713 | [The wardens believe their log exactly when the marks prove it](713-the-log-is-believed-when-the-marks-prove-it.md) | changed by 870 |
 | 711 | [A leader with a bad link hands over](711-a-slow-leader-hands-over.md) | stands |
-| 712 | [A model of the plain cold start and the rebuild](712-a-model-of-the-plain-cold-start.md) | open |
-| 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
+| 712 | [A model of the plain cold start and the rebuild](712-a-model-of-the-plain-cold-start.md) | built; see 870 |
+| 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | replaced by 871 and 900 |
 | 720 | [A region lies only in memory](720-regions-only-in-memory.md) | stands |
 | 721 | [Restarted nodes vouch for nobody](721-restarted-nodes-vouch-for-nobody.md) | stands |
 | 790 | [Only a proof says that no copy is missing](790-only-a-proof-says-none.md) | stands |
 | 791 | [A region that was assumed current waits for the leader](791-an-assumed-region-waits-for-the-leader.md) | stands |
-| 792 | [A warden's return waits for no silent server](792-no-warden-waits-for-a-silent-roll.md) | stands |
+| 792 | [A warden's return waits for no silent server](792-no-warden-waits-for-a-silent-roll.md) | **gone**; see 880 |
 
 ## C and Python
 

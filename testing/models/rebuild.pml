@@ -1,4 +1,4 @@
-/* A design that is not built yet: wardens whose log is current, or who commit nothing until an operator has it rebuilt
+/* Wardens whose log is current, or who commit nothing until an operator has it rebuilt
  * from the servers. journal/712-a-model-of-the-plain-cold-start.md states its rules.
  *
  * The wardens are one process. Each commit has an id of its own, and a log is the set of its commits' ids. The disks go
