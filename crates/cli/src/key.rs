@@ -24,6 +24,9 @@ const ABSENCE_TIME: Duration = Duration::from_secs(6);
 const UNSEEN: &str = "A client that is paused or cut off, and has no lease, cannot be seen from here. \
     It keeps the keys of its own pool file.";
 
+/// Within this time a running client answers a warden that asks for its keys.
+const REDIAL_TIME: Duration = Duration::from_secs(6);
+
 #[derive(clap::Args)]
 #[command(after_help = "To change the key, run `add`, copy the pool file to every machine, run \
     `retire`, and copy the file again. Nothing needs a restart.")]
@@ -152,8 +155,28 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
             findings.extend(report.err().map(|error| (doubt(error), false)));
         }
     }
+    if !findings.iter().any(|(_, is_ready)| !is_ready) {
+        findings.extend(examine_pleaders(&now)?.map(|finding| (finding, false)));
+    }
     let (lines, ready): (Vec<_>, Vec<_>) = findings.into_iter().unzip();
     Ok((lines.join("\n"), !ready.contains(&false)))
+}
+
+/// The wardens still know a paused client that has lost its sessions and its leases.
+fn examine_pleaders(pool: &Pool) -> Result<Option<String>> {
+    let started = Instant::now();
+    loop {
+        let stale = Vec::from_iter(admin::stale_keys(pool)?.iter().map(ToString::to_string));
+        if stale.is_empty() {
+            return Ok(None);
+        } else if started.elapsed() > REDIAL_TIME {
+            return Ok(Some(format!(
+                "clients at {} may still need or trust the old key; wake them or end them if they are paused",
+                stale.join(", ")
+            )));
+        }
+        std::thread::sleep(RENEWAL_TIME);
+    }
 }
 
 /// The seats that clients have on a server. A server that nobody can use has none.

@@ -201,8 +201,14 @@ mod tests {
         (group.name, group.pages) = ("query-17".into(), 9_876_543_210);
         let (servers, clients) =
             ((0..1024).map(server).collect(), (0..10_000).map(client).collect());
-        let view =
-            PoolView { pool: "p".into(), servers, clients, groups: vec![group], teams: Vec::new() };
+        let view = PoolView {
+            upgrade: Vec::new(),
+            pool: "p".into(),
+            servers,
+            clients,
+            groups: vec![group],
+            teams: Vec::new(),
+        };
         let mut terminal = Terminal::new(TestBackend::new(80, 24)).unwrap();
         terminal.draw(|frame| Screen::new(view).draw(frame)).unwrap();
         let text = terminal.backend().to_string();

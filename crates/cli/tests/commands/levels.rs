@@ -15,6 +15,6 @@ fn a_region_of_a_later_level_refuses_this_release_but_a_damaged_word_does_not() 
     tamper(pool, 0, |work| work.cas(address, 0, word ^ 1 << 20));
     succeeds(&file, "status");
     tamper(pool, 0, |work| work.cas(address, word ^ 1 << 20, word));
-    let refusal = admin::snapshot(pool, 0).unwrap_err().to_string();
+    let refusal = admin::audit(pool, 0).unwrap_err().to_string();
     assert!(refusal.contains(&format!("at level {later}")), "{refusal}");
 }

@@ -15,6 +15,7 @@ mod full_file_system;
 mod groups;
 mod hasty_reads;
 mod intruders;
+mod keys;
 mod levels;
 mod memnode;
 mod moves;

@@ -211,10 +211,15 @@ impl Office for Leader {
                         && !self.map().has_servers()
                         && !planted!("shorter-file-hides-a-pool")
                     {
-                        Err(format!("server {server} has a pool that the wardens do not know; run `keelring recover`"))
+                        Err(format!(
+                            "server {server} has a pool that the wardens do not know; run `keelring recover`"
+                        ))
                     } else {
                         let (era, history) = (self.era(), 1 + self.around.runtime.random(u64::MAX));
-                        self.log.decide(|state| state.create(*first, history, &era)).await.map(Ok)?
+                        self.log
+                            .decide(|state| state.create(*first, history, &era))
+                            .await
+                            .map(Ok)?
                     }
                 }
                 // Wardens that have no pool say so, and refuse every command.

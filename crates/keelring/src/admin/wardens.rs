@@ -18,3 +18,10 @@ pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).pleaded_seats().await)
 }
+
+/// The addresses of the clients that connected to a warden without its newest key, or with one that it has retired since.
+/// Those that run connect again within a second or two, with the keys that they have then.
+pub fn stale_keys(pool: &Pool) -> Result<std::collections::BTreeSet<std::net::IpAddr>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).stale_keys().await)
+}

@@ -120,27 +120,41 @@ impl Caller {
 
     /// The highest level of each warden, unless it is silent.
     pub async fn levels(&self) -> Vec<(String, Option<keelring_verbs::Level>)> {
-        let (reach, request) = (&*self.reach, encode(&Request::Level));
-        let ask = async |address: String| {
-            let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(&address, &request)).await;
-            let level = reply.and_then(|reply| decode(&reply.ok()?)?);
-            (address, level.map(keelring_verbs::Level))
-        };
-        join_all(self.addresses().await.into_iter().map(ask)).await
+        let answers = self.ask_each(&Request::Level).await.into_iter();
+        answers.map(|(address, level)| (address, level.map(keelring_verbs::Level))).collect()
+    }
+
+    /// The addresses of the clients that any warden knows to have connected with stale keys.
+    pub async fn stale_keys(&self) -> BTreeSet<std::net::IpAddr> {
+        self.ask_each::<Vec<_>>(&Request::StaleKeys)
+            .await
+            .into_iter()
+            .filter_map(|it| it.1)
+            .flatten()
+            .collect()
     }
 
     /// The seats that pleas keep, as each warden sees them that answers.
     pub async fn pleaded_seats(&self) -> Vec<PleadedSeat> {
-        let (reach, request) = (&*self.reach, encode(&Request::PleadedSeats));
-        let ask = async |address: &String| -> Option<Vec<PleadedSeat>> {
-            decode(
-                &within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request))
-                    .await?
-                    .ok()?,
-            )?
+        self.ask_each::<Vec<_>>(&Request::PleadedSeats)
+            .await
+            .into_iter()
+            .filter_map(|it| it.1)
+            .flatten()
+            .collect()
+    }
+
+    /// Each warden's address, and its answer unless it is silent.
+    async fn ask_each<T: serde::de::DeserializeOwned>(
+        &self,
+        request: &Request<'_>,
+    ) -> Vec<(String, Option<T>)> {
+        let (reach, request) = (&*self.reach, encode(request));
+        let ask = async |address: String| {
+            let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(&address, &request)).await;
+            (address, reply.and_then(|reply| decode(&reply.ok()?)?))
         };
-        let addresses = self.addresses().await;
-        join_all(addresses.iter().map(ask)).await.into_iter().flatten().flatten().collect()
+        join_all(self.addresses().await.into_iter().map(ask)).await
     }
 
     async fn addresses(&self) -> BTreeSet<String> {

@@ -163,6 +163,8 @@ pub enum Request<'a> {
     },
     /// Asks for the warden's highest [`Level`](keelring_verbs::Level), as a byte.
     Level,
+    /// Asks for the addresses of the clients that connected with stale keys. Those that run then connect again.
+    StaleKeys,
 }
 
 /// What a warden says of itself.

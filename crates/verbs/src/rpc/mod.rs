@@ -84,6 +84,7 @@ pub struct Served {
     signer: Signer,
     keyring: Keyring,
     key: Key,
+    has_two_keys: bool,
 }
 
 impl Served {
@@ -106,7 +107,13 @@ impl Served {
         if proof.hello.purpose != Purpose::Warden {
             return Err(io::Error::other("it takes this warden for a memory node"));
         }
-        Ok(Served { stream, signer: proof.signer, keyring, key: proof.key })
+        Ok(Served {
+            stream,
+            signer: proof.signer,
+            keyring,
+            key: proof.key,
+            has_two_keys: proof.has_two_keys,
+        })
     }
 
     /// The next request.
@@ -117,6 +124,16 @@ impl Served {
     pub async fn request(&mut self) -> io::Result<Vec<u8>> {
         let request = receive(&mut self.stream, &mut self.signer).await?;
         self.check_key().map(|()| request)
+    }
+
+    /// A test of whether the peer, when it connected, lacked our newest key or trusted one that we have retired since.
+    pub fn has_stale_keys(&self) -> impl Fn() -> bool + use<> {
+        let (keyring, key, has_two_keys) =
+            (self.keyring.clone(), self.key.clone(), self.has_two_keys);
+        move || {
+            let keys = keyring.keys();
+            key != keys.newest || has_two_keys && keys.old.is_none()
+        }
     }
 
     fn check_key(&self) -> io::Result<()> {

@@ -135,17 +135,23 @@ impl Served {
 
     /// Waits for the client's next message, for any time.
     ///
+    /// If its key is retired, or `should_redial` says so, we close our half. A running client then connects again with the
+    /// keys that it has now. A paused one stays connected, and so stays known.
+    ///
     /// # Errors
     ///
     /// Fails as [`request`](Self::request) does.
-    pub async fn receive(&mut self) -> io::Result<Received> {
+    pub async fn receive(&mut self, should_redial: impl Fn() -> bool) -> io::Result<Received> {
         loop {
             let peeked = timeout(KEY_CHECK_PERIOD, self.stream.peek(&mut [0])).await;
             match peeked {
-                Ok(Ok(0)) => return Ok(Received::Fin),
+                Ok(Ok(0)) => return self.check_key().map(|()| Received::Fin),
                 Ok(Ok(_)) => return self.request().await.map(Received::Message),
                 Ok(Err(error)) => return Err(error),
-                Err(_) => self.check_key()?,
+                Err(_) if self.check_key().is_err() || should_redial() => {
+                    _ = shutdown(&self.stream, rustix::net::Shutdown::Write)
+                }
+                Err(_) => {}
             }
         }
     }

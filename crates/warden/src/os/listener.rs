@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::pleaders::Pleaders;
 use crate::host::{now, spawn};
 use crate::replica::Replica;
 
@@ -73,6 +74,7 @@ pub struct Listener {
     keyring: Keyring,
     replica: Rc<Replica>,
     verdicts: Arc<Verdicts>,
+    pleaders: Rc<Pleaders>,
     lobby: RefCell<Lobby<Place>>,
     proven: RefCell<HandshakeTable<Place>>,
     /// The other wardens' connections. They are the oldest, so clients would displace them first.
@@ -97,6 +99,7 @@ impl Listener {
             keyring,
             replica,
             verdicts,
+            pleaders: Rc::default(),
             lobby: Lobby::new(HANDSHAKES_MAX.min(files / 8)).into(),
             proven: HandshakeTable::new(files.saturating_sub(OWN_FILES) / 2).into(),
             peers: HandshakeTable::new(files / 8).into(),
@@ -167,9 +170,10 @@ impl Listener {
     async fn hear_pleas(&self, served: &mut Served, hello: Hello, ends: Ends) -> io::Error {
         let line = PleaLine { verdicts: &self.verdicts, hello, has_ended: false };
         self.verdicts.greet(hello);
+        let pleader = self.pleaders.note(ends[0].ip(), served.has_stale_keys());
         let is_direct = served.become_one_way(ends).unwrap_or(false);
         loop {
-            match served.receive().await {
+            match served.receive(|| pleader.should_redial()).await {
                 Ok(Received::Message(bytes)) => match decode(&bytes) {
                     Some(plea) => self.verdicts.hear(hello, &plea, now()),
                     None => return io::ErrorKind::InvalidData.into(),
@@ -197,6 +201,7 @@ impl Listener {
     async fn answer(&self, served: &mut Served, request: &[u8]) -> io::Result<Vec<u8>> {
         let reply = match decode(request) {
             Some(Request::Poll(queries)) => encode(&Some(self.verdicts.vote(&queries, now()))),
+            Some(Request::StaleKeys) => encode(&Some(self.pleaders.challenge())),
             Some(Request::Voters) => encode(&Some(self.verdicts.voters())),
             Some(Request::PleadedSeats) => encode(&Some(self.verdicts.pleaded_seats(now()))),
             _ => self.replica.serve(request).await,

@@ -5,6 +5,7 @@ mod address;
 mod home;
 mod listener;
 mod place;
+mod pleaders;
 
 use std::io;
 use std::path::PathBuf;

@@ -1,9 +1,9 @@
 """Promise: once `key status` passes, nobody trusts the retired key.
 
-A client sleeps until it has no seat and no session, and its file keeps both keys. `key status` passes.
-The client wakes, and writes to a node that has only the retired key.
+A client sleeps until it has no seat and no session, and its file keeps both keys. If `key status` passed,
+the client could wake and write to a node that has only the retired key.
 
-Cause: `key status` knows clients only by their sessions and seats (journal/bug-retired-key-was-still-trusted.md).
+The wardens must know it by its connection for pleas (journal/bug-retired-key-was-still-trusted.md).
 Control: the client does not sleep.
 """
 
