@@ -71,7 +71,9 @@ pub(crate) async fn expect_no_use(
     operator: &Operator<'_>,
     survey: &Survey,
 ) -> Result<(), ChangeError> {
-    if !survey.has_done() && call::<map::Reply>(operator, &map::Request::Read).await?.is_ok_and(|it| it.has_servers()) {
+    if !survey.has_done()
+        && call::<map::Reply>(operator, &map::Request::Read).await?.is_ok_and(|it| it.has_servers())
+    {
         return Err(ChangeError::Refused(
             "the wardens have a pool already. If it is this one, start the nodes on the regions that were upgraded. \
              Otherwise start the wardens on other directories"

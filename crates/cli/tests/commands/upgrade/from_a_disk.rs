@@ -18,7 +18,8 @@ fn move_over_a_disk(nodes: &mut Launcher<Node>) {
         std::fs::remove_file(&region).unwrap();
         let len = old_pool::REGIONS[0].len() as u64;
         let config = |path| Config::new(path, len, nodes.pool.keyring());
-        assert!(matches!(Node::start(config(&old)), Err(Error::OnDisk(_))));
+        let refusal = Node::start(config(&old)).err();
+        assert!(matches!(refusal, Some(Error::OnDisk(_))), "{refusal:?}");
         copy(&old, &region);
         Node::start(Config { assume_current: true, ..config(&region) }).unwrap();
         nodes.restart(server).unwrap();

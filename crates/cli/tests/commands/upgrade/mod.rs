@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use keelring::{Client, Error, Options, ParcelError, Pool, Transport, admin};
 use keelring_harness::{Site, Warden};
 use keelring_protocol::layout::{Geometry, HEADER_LEN, Header};
+use keelring_upgrade::upgraded_geometry;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
@@ -193,10 +194,10 @@ fn an_upgraded_table_grows_as_the_old_parcels_go() {
     let line = format!("memnode --server 0 --size 20MiB --region {}", site.region(0).display());
     let _node = start(command(&file, &line));
     let mut warden = Warden::start(&site.pool);
-    succeeds(
-        &file,
-        &format!("format --pages 4096 --seats 32 --parcel-slots {}", geometry.parcel_slots),
-    );
+    let fixed = geometry.with_seats(32).with_parcel_slots(geometry.parcel_slots);
+    let format =
+        admin::Format { geometry: upgraded_geometry(fixed, false), shuffle: None, force: false };
+    admin::format(&site.pool, 0, &format).unwrap();
     let fill = || {
         let client = connect(&site.pool);
         let group = client.join_group("job", MINUTE).unwrap();

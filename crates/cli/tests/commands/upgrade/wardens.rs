@@ -141,6 +141,9 @@ fn three_wardens_take_the_most_groups_at_once_and_only_once() {
     };
     assert_eq!([send(5, GROUPS_MAX, 1), send(5, 0, 2)], [Ok(()), Ok(())]);
     assert!(send(6, 0, 3).unwrap_err().contains("another pool"));
-    assert_eq!(admin::run(&site.pool, async |it| it.decided().await).unwrap().limit_of("any"), Some(1));
+    assert_eq!(
+        admin::run(&site.pool, async |it| it.decided().await).unwrap().limit_of("any"),
+        Some(1)
+    );
     assert_eq!(admin::groups(&site.pool).unwrap().len(), GROUPS_MAX);
 }

@@ -40,7 +40,11 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
             .open(world.region(server))?
             .write_all_at(&region.stdout, 64 << 10)?;
     }
-    world.interrupted("upgrade")?;
+    let start_wardens = || (0..3).map(|number| warden(world, number)).collect::<Result<Vec<_>>>();
+    let mut wardens = start_wardens()?;
+    await_a_leader(world)?;
+    // The servers that are added later get this lease too.
+    world.interrupted("upgrade --lease-s 4")?;
     let text = std::fs::read_to_string(format!("{FOLDER}/parcels.txt"))?;
     let parcels = Vec::from_iter((1000..).zip(text.lines()).filter_map(|(object, line)| {
         let [state, group, key, _, reference] = Vec::from_iter(line.split(' '))[..] else {
@@ -62,8 +66,6 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
         let life = &life[..if old.is_live { 2 } else { 4 }];
         life.iter().for_each(|&(call, value)| worker.note(call, old.object, value));
     }
-    let start_wardens = || (0..3).map(|number| warden(world, number)).collect::<Result<Vec<_>>>();
-    let mut wardens = start_wardens()?;
     thread::scope(|scope| {
         scope.spawn(|| {
             for old in parcels.iter().cycle().take_while(|_| !world.calm.load(SeqCst)) {
@@ -109,6 +111,17 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     }
     drop(worker);
     world.end(client)
+}
+
+/// The first run of the upgrade would otherwise be killed before it has changed anything.
+fn await_a_leader(world: &World) -> Result<()> {
+    let (pool, end) = (Pool::load(world.path("pool.toml"))?, now() + 30 * SECOND);
+    while !admin::wardens(&pool)?.iter().any(|it| matches!(it.1, Ok(admin::WardenReport::Leads(_))))
+    {
+        ensure!(now() < end, "no warden leads");
+        wait(0.1);
+    }
+    Ok(())
 }
 
 /// Keep times stand still for the first 30 s in which wardens lead an upgraded pool. The census needs them to run.

@@ -46,8 +46,11 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     pool[0].council.state.take();
     wardens::start(&pool[0]);
     let start = || {
-        let options =
-            Options { wardens: pool[0].council.list.borrow().clone(), lease: Some(LEASE), ..Options::default() };
+        let options = Options {
+            wardens: pool[0].council.list.borrow().clone(),
+            lease: Some(LEASE),
+            ..Options::default()
+        };
         operator::start(pool, async move |it: &Operator| {
             keelring_upgrade::upgrade(it, &options, async || Vec::new()).await
         })
