@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
-use keelring::Client;
+use keelring::{Client, PAGE_SIZE};
+use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
 use keelring_lab::{Cluster, Workload};
 use rustix::process::{Pid, Signal, kill_process};
@@ -424,14 +425,40 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
     assert_eq!(report["faults"]["machine_kill_inferred"], 1);
 }
 
-/// The second machine is given a twin of the pool, which hands out the same ids. Each machine's
+/// The second machine is given a twin of server 1, which hands out the same ids. Each machine's
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
     let (fixture, spec) = (Fixture::new(""), Workload::parse(SMALL).unwrap().pool);
-    // With one shuffle, clients in different lanes would never have the same ids.
-    let twins = [1, 8].map(|seed| Cluster::start(Path::new(LAB), &spec, seed).unwrap());
-    fixture.shares([&twins[0].pool_file(), &twins[1].pool_file()]).into_iter().for_each(finish);
+    let (cluster, geometry) = (Cluster::start(Path::new(LAB), &spec, 1).unwrap(), spec.geometry());
+    let mut twin = Command::new(LAB);
+    twin.args([
+        "memnode",
+        "--server=1",
+        "--listen=127.0.0.1:0",
+        "--size",
+        &geometry.region_len().to_string(),
+    ]);
+    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(cluster.region(2));
+    twin.stdout(Stdio::piped());
+    let mut twin = Process::spawn(twin).unwrap();
+    let mut pool = cluster.pool().clone();
+    pool.servers[1] = twin.first_line().unwrap().rsplit(' ').next().unwrap().into();
+    // The map knows each format, so the twin must be an exact copy. A node would notice a copy of the file.
+    run(async {
+        let original = cluster.pool().fabric(1).connect().await.unwrap();
+        let copy = pool.fabric(1).connect().await.unwrap();
+        for address in (0..geometry.metadata_len()).step_by(16 * PAGE_SIZE) {
+            [&original, &copy].iter().for_each(|it| it.ack(it.token()));
+            let read = work_list_of(|work| work.read(address, 16 * PAGE_SIZE));
+            let bytes = original.post(read).await.unwrap().0;
+            copy.post(work_list_of(|work| work.write(address, &bytes))).await.unwrap();
+        }
+    });
+    let twin_file = fixture.0.path().join("twin.toml");
+    pool.save(&twin_file).unwrap();
+
+    fixture.shares([&cluster.pool_file(), &twin_file]).into_iter().for_each(finish);
     assert!(fixture.report("merge 0.gz").1 && fixture.report("merge 1.gz").1);
     let (report, is_clean) = fixture.report("merge 0.gz 1.gz");
     assert!(!is_clean);
