@@ -1,4 +1,4 @@
-//! `keelring upgrade` turns a pool of format 7, 11 or 12 into today's format.
+//! `keelring upgrade` turns a pool of format 7, 11 or 12 into today's format, or commits a running pool's [next level](crate::levels).
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -50,7 +50,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let now = admin::configuration(&args.pool.load()?)?;
+    let now = args.pool.configuration()?;
     if crate::levels::can_rise(&now) {
         return crate::levels::raise(&now);
     }
