@@ -44,7 +44,7 @@ pub struct State {
     runs: Table<usize, u64>,
     /// The nonces and the outcomes of the last commands, in their order.
     done: Table<u64, (u64, Result<(), String>)>,
-    /// Whether a cold start has doubted its log, and the servers have yet to settle that.
+    /// Whether the disks were doubted or a server was ahead, and nothing has settled that since.
     may_be_old: Row<bool>,
     /// Whether the wardens have gone on without a proof since the log was last rebuilt.
     has_guessed: Row<bool>,
@@ -63,7 +63,7 @@ impl Replicated for State {
         let fits = after == *self.batches || planted!("batch-fits-any-state");
         if fits {
             // The warden's run ends, and it says why. To skip a row would split the wardens.
-            self.put(&rows).expect("the log has a row of a later release; upgrade this warden");
+            self.put(&rows).expect("the log is of a later level; upgrade this warden");
         }
         fits
     }
@@ -116,7 +116,8 @@ impl State {
         rows.iter().try_for_each(|row| match row.table.checked_sub(FIRST_OF_GROUPS) {
             Some(table) => self.groups.put(table.into(), row),
             None => self.tables().get_mut(usize::from(row.table))?.apply(row),
-        })
+        })?;
+        (!self.map.has_servers() || self.map.level().is_supported()).then_some(())
     }
 
     /// What the decisions since the last call have changed.
@@ -186,6 +187,13 @@ impl State {
         self.geometries.retain(|&at| next.latest_format_id(at) == self.map.latest_format_id(at));
         self.lifetimes.retain(|at| self.geometries.contains_key(at));
         self.groups.follow(&self.map, &next, is_orderly);
+        // A server that was ahead may have had all of a group.
+        let is_gone = |&at: &usize| {
+            !next.lists(at) || next.latest_format_id(at) != self.map.latest_format_id(at)
+        };
+        if let Some(server) = self.map.members().find(is_gone).filter(|_| *self.may_be_old) {
+            self.groups.doubt_names(server);
+        }
         *self.map = next;
         self.list_bygones();
     }
@@ -234,7 +242,7 @@ impl State {
         self.lineage.contains(mark)
     }
 
-    /// Whether the wardens' disks are doubted.
+    /// Whether the wardens' disks are doubted, or a server has been ahead of them.
     pub fn may_be_old(&self) -> bool {
         *self.may_be_old
     }
