@@ -18,7 +18,8 @@ impl Leader {
         }
         let closing = self.read_groups(|it| it.describe(closing));
         // A survey that ends later may find another namesake.
-        let unsurveyed = self.read_groups(|it| it.unsurveyed().clone());
+        let born = Some(closing.born).filter(|_| !closing.name.is_empty());
+        let unsurveyed = self.unsurveyed_for(born);
         // A crash after this leaves the shares to the next leader.
         if self.read_groups(|it| it.is_open(&closing)) {
             self.change_groups(Change::Close(closing.clone())).await?;
@@ -42,7 +43,7 @@ impl Leader {
             });
             let (working, mut silent): (Vec<_>, Vec<_>) =
                 remains.into_iter().partition(|&at| self.post(at).is_some());
-            self.read_groups(|it| silent.extend(it.unsurveyed()));
+            silent.extend(self.unsurveyed_for(born));
             Closed { working, silent }
         };
         look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());

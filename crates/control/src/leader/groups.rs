@@ -1,5 +1,6 @@
 //! The leader's answers about groups, and its count of their keep times.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -63,6 +64,17 @@ impl Leader {
     pub(super) async fn await_rebuilding(&self) -> Result<(), Deposed> {
         self.await_surveys().await;
         if self.read_groups(Groups::is_rebuilding) { Err(Deposed) } else { Ok(()) }
+    }
+
+    /// The unsurveyed servers for which a list or a close of a group must wait.
+    ///
+    /// A group that was made since the cold start has no share there, so new jobs run while a server stays away. Such a
+    /// server can have a forgotten namesake only if it is ahead. They wait once any server is known to be.
+    pub(super) fn unsurveyed_for(&self, born: Option<u64>) -> BTreeSet<usize> {
+        let state = self.leadership.state();
+        let is_new = born.is_some_and(|it| state.groups().is_of_this_era(it))
+            && (!state.may_be_old() || planted!("new-group-ignores-a-server-ahead"));
+        if is_new { BTreeSet::new() } else { state.groups().unsurveyed().clone() }
     }
 
     /// Commits who is present, how much time has passed and what teams hold, until the warden is deposed.
@@ -315,7 +327,8 @@ impl Leader {
                 Some(id) => Vec::from_iter(groups.get(id).map(|group| record((id, group)))),
                 None => groups.living().map(record).collect(),
             };
-            let unsurveyed = groups.unsurveyed().iter().copied().collect();
+            let born = id.and_then(|id| Some(groups.get(id)?.label.born));
+            let unsurveyed = Vec::from_iter(self.unsurveyed_for(born));
             Records { groups: records, unsurveyed, shelves: self.map().shelves().clone() }
         }))
     }

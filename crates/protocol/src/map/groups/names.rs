@@ -29,6 +29,11 @@ impl Groups {
         self.names.get(name).copied()
     }
 
+    /// Whether a group of this birth was made since the last cold start, by a log that is not known to lack anything.
+    pub fn is_of_this_era(&self, born: u64) -> bool {
+        born > self.now.started_at && !self.is_rebuilding()
+    }
+
     /// Gives a group its name, unless a later one has that.
     pub(super) fn name(&mut self, id: GroupId) {
         let Label { name, born, .. } = &self.living[&id].label;

@@ -186,10 +186,16 @@ impl Groups {
     }
 
     /// Hears that the groups come from disks, which had the map from `before`.
-    pub(in crate::map) fn demand_proofs(&mut self, before: &Map, after: &Map) {
+    /// If the wardens `have_gone_on` with those disks, no forgotten close can concern a group that they have made since.
+    pub(in crate::map) fn demand_proofs(&mut self, before: &Map, after: &Map, have_gone_on: bool) {
         let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
         let has_changed = after.servers.keys().any(|&at| memory(before, at) != memory(after, at));
-        let groups = self.living().filter(|it| it.1.label.name != INDEXES);
+        let is_new = |it: &Group| {
+            have_gone_on
+                && self.is_of_this_era(it.label.born)
+                && !planted!("rebuild-ends-a-new-group")
+        };
+        let groups = self.living().filter(|it| it.1.label.name != INDEXES && !is_new(it.1));
         for (id, may_be_lost) in
             Vec::from_iter(groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())))
         {

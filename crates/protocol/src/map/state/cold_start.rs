@@ -94,7 +94,7 @@ impl State {
         next.expect_room()?;
         regions.iter().for_each(|&(.., mark)| self.lineage.accept(mark));
         self.groups.follow(&before, &next, false);
-        self.groups.demand_proofs(&before, &next);
+        self.groups.demand_proofs(&before, &next, self.is_current_in(era.id));
         self.groups.start_cold(&next, Trust::Behind);
         let guessed = next.members().next().filter(|_| std::mem::take(&mut *self.has_guessed));
         next.loss_since(&before).or(guessed).into_iter().for_each(|at| self.groups.doubt_names(at));

@@ -30,10 +30,10 @@ play!(
 play!("groups/member-outlives-all-proof", "[1 server, steady: let L 0|3 servers, steady: let L 0,1,2]; [wait 0s|b:other join 1h];
     wardens saved; a join 1h; a seal 0; leader killed 5s; blank $L 1s; wardens restored 2s; wait 40s; a too-late list");
 
-// A power cut strikes everything, and one server stays away. It has lost its memory too, or has not. Nobody runs a command.
+// A power cut strikes everything, and one server stays away. It has lost its memory too, or has not. Nobody runs a command, and new jobs run.
 play!("groups/power-cut", "[3 servers, steady: let L 0,1 S 2|5 servers, steady: let L 0,1,2,3 S 4];
     a join 1h; a seal 0; a seal $S; a crash; leader killed 5s; blank $L 1s; [down $S 120s|blank $S 120s]; wardens restarted 2s; wait 40s; deciding;
-    b start; b:other join 1h; b:other seal 0; b:other read; b:other free; b:other seal 0; wait 120s; b:other list; b join 1h; b list");
+    b start; b:other join 1h; b:other seal 0; b:other read; b:other list; b:other close; b:other join 1h; b:other seal 0; wait 120s; b:other list; b join 1h; b list");
 
 // The same on disks that have gone back unnoticed, so the server that stayed away is ahead. New decisions overtake its mark's index.
 // It keeps its mark and its parcel until an operator recovers, and the parcel's group then says that it was forgotten.
@@ -60,3 +60,13 @@ play!("groups/share-before-its-own-mark", "3 servers, steady: a join 1h; a grab 
 // A rebuild waits for a silent server, which alone knows a group.
 play!("groups/recovery-beside-a-silent-server", "3 servers, steady: a join 1h; a seal 2; a exit; down 2 30s; wardens restored 1s unattended; wait 2s;
     recover; waiting; wait 30s; recover; b start; b join 1h; b tidy");
+
+// That server is found to be ahead while a new job runs. It may have an earlier group of that name, so the job's list waits for the recovery.
+play!("groups/new-group-beside-a-server-ahead", "3 servers, steady: wardens saved; a join 1h; a seal 2; a exit; wait 4s; leader killed 5s; blank 0,1 1s; down 2 45s;
+    wardens restored 2s unattended; wait 40s; b start; b:other join 1h; b:other list; wait 10s; [wait 0s|down 2 10s; leader killed 1s];
+    b:other cannot list; wait 15s; recover; b:other list");
+
+// The one server that is ahead reboots. The wardens have seen it, so they must not go on as after a power cut.
+play!("groups/server-ahead-loses-its-memory", "2 servers, steady: wait 2s; wardens saved; down 0 8s; a join 1h; a seal 1; a exit; wait 2s; leader killed 12s; wait 8s;
+    wardens restored 1s unattended; wait 4s; waiting; blank 1 1s; [wait 0s|leader killed 1s|wardens restarted 1s]; wait 40s; waiting;
+    recover; wait 30s; risky; b start; b join 1h; b list");

@@ -36,7 +36,7 @@ play!("moves/twin-of-a-later-format", "6 servers, steady: a:other join 1h; a:oth
     a insists free 2; wait 1s; b read 2; a list; wait 30s");
 
 // The same at random times. Only one seed in a hundred has the format and the seal within one survey.
-scene!("moves/format-in-a-survey", 100..120, |seed, traced| {
+scene!("moves/format-in-a-survey", 97..120, |seed, traced| {
     let text = "6 servers, steady: a:other join 1h; a:other seal 0*30; a join 1h; a pair 1,3; down 3 60s; wait 30s~31s;
         leader far 600ms~950ms from 1 for 12s; rack 2 east; wait 0s~300ms; wipe 0; a insists pair 0,1; wait 2s; leader cut 0 9s; wait 6s;
         a insists free 2; wait 1s; b read 2; a list; wait 30s";

@@ -83,3 +83,14 @@ play!("room/loss-before-a-report", "3 servers, steady: a join 1h; a seal 0; a se
 // A sealer dies in mid-commit, and another member never pauses. The count may lack that member's last page.
 play!("room/count-of-a-busy-group", "1 server, 256 pages, checked, steady: a join 1h; b join 1h; team 1000; a seal 0; b far 2ms; wardens far 10ms; a grab 0*20;
     & at verb a 0 [#12] crash 0s seal; a may seal; await; a crash; 1000 times b seal 0 then b free; uncounted 1");
+
+// The seal comes while a distant leader's look at the empty table is on its way back.
+play!("room/seal-behind-a-look", "2 servers, steady: a join 1h; a seal 0; a grab 0; leader far 100ms from 0; drain 0; moved; let N [#100];
+    wait 0s~5s; a seal; 20 times a list then wait 50ms");
+
+// The server's one place is freed while the leader confirms that it has none.
+play!(
+    "room/place-is-freed-in-a-request",
+    "1 server, 4 slots, steady: a:other join 1h; a:other seal 0; a join 1h; a grab 0; wait 2s;
+    & at point [1|2] 8s then a:other close then wait 1s; a seal; await; a list"
+);

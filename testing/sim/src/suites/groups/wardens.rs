@@ -148,3 +148,11 @@ play!(
     "3 servers, steady: a join 4s; a seal 0; wardens restarted 1s; wait 15s;
     down 2 60s; wait 3s; leader killed 1s; wait 10s; a leave; expires"
 );
+
+// An opening fails after its marks. The client asks again only once the group is closed, and may reach the deposed leader.
+play!("groups/deposed-leader-is-asked-again", "1 server, steady: a join 1h; b join 1h; a grab 0; wait 2s; let N [#8];
+    & at verb leader 0 [0|1] reset 0s share then a pause 2s then wait 1s then leader deposed 0s then b close; a may seal; await; wait 1s; sealed 0");
+
+// The leader sleeps just before it reads the table in an end. Only some seeds let it go on before it learns that it is deposed.
+play!("groups/leader-sleeps-before-the-table", "1 server, 4 slots, [tcp|no-keep-alive], steady: a join 1h; a seal 0*2; a seal 0; let N [#16];
+    & at verb leader 0 [2|3|4] pause 2s then leader deposed 1s; a close; await; b join 1h; b seal 0*2; wait 5s; b tidy");

@@ -131,6 +131,7 @@ impl Stage {
                     let run = &self.oracle().runs[&job()];
                     (run.joined_at.max(run.left_at - RENEWAL), run.left_at, run.keep)
                 };
+                let began = world.now();
                 world.executor.sleep_until(from + keep).await;
                 let pages = self
                     .oracle()
@@ -143,7 +144,8 @@ impl Stage {
                 self.oracle().run(job()).may_have_expired = true;
                 if verb == "expires" {
                     let excused = if words.has("after") { words.span() } else { ms(0) };
-                    self.expect_back(left_at + keep + excused + RECLAIM, keep).await;
+                    let anew = if words.has("or") { began + words.span() } else { ms(0) };
+                    self.expect_back(anew.max(left_at + excused + RECLAIM) + keep, keep).await;
                     self.oracle().run(job()).end.confirm(world.now());
                 }
             }
