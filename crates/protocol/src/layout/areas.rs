@@ -3,9 +3,7 @@
 //! A format puts the areas one behind another. An upgrade must leave the parts and the pages where they are, so an
 //! upgraded server's geometry has a [`Frame`], and the other areas share the room before and between those two.
 
-use serde::{Deserialize, Serialize};
-
-use super::{ClientInfo, Geometry, Label, Layout, PAGE_SIZE, Part, SettingsWord, Stamp};
+use super::{ClientInfo, Frame, Geometry, Label, Layout, PAGE_SIZE, Part, SettingsWord, Stamp};
 use super::{body, seat_area, share};
 
 const PAGE: u64 = PAGE_SIZE as u64;
@@ -19,19 +17,6 @@ const SERIALS_LEN: u64 = 8 * Layout::WRITE_SERIALS as u64;
 
 /// The bytes just before the pages: the copies of the map.
 const SETTINGS_LEN: u64 = SettingsWord::BUFFERS as u64 * SettingsWord::BUFFER_LEN as u64;
-
-/// What an upgraded server keeps of its earlier layout, because references and parts depend on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Frame {
-    /// The number of slots in the ring, which is also the number of the parcel table's first slot.
-    pub slots: u32,
-    /// For how many groups clients can open shares.
-    pub client_groups: u32,
-    /// The address of the first part.
-    pub parts: u64,
-    /// The address of the first page.
-    pub pages: u64,
-}
 
 /// Hands out consecutive addresses.
 struct Cursor(u64);

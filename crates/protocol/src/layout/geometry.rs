@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ByteReader, Frame, Layout, put_ids};
+use super::{ByteReader, Layout, put_ids};
 use crate::base::timing::{DEFAULT_LEASE, LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
@@ -41,6 +41,19 @@ pub struct Geometry {
     pub quarantine: Duration,
     /// What the server keeps of its layout from before an upgrade, if it has had one.
     pub frame: Option<Frame>,
+}
+
+/// What an upgraded server keeps of its earlier layout, because references and parts depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    /// The number of slots in the ring, which is also the number of the parcel table's first slot.
+    pub slots: u32,
+    /// For how many groups clients can open shares.
+    pub client_groups: u32,
+    /// The address of the first part.
+    pub parts: u64,
+    /// The address of the first page.
+    pub pages: u64,
 }
 
 impl Geometry {
