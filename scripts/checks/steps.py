@@ -43,6 +43,7 @@ BUILDS = [
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
     Job("build/spark-3.5", f"SPARK_VERSION=3.5.10 {RELEASED} scripts/spark check --list", 60, ("build/spark",)),
     Job("build/datafusion", f"cargo build --quiet {DATAFUSION} --examples --test overflow", 350),
+    Job("build/next-level", "scripts/apt-install gcc; testing/rolling/next_level.py", 200),
     Job("build/sanitize", "scripts/sanitize --no-run", 200),
 ]
 
@@ -102,6 +103,13 @@ SLOW = [
         parts="testing/known-issues/case",
     ),
     Job("history", f"{HISTORY} --forge --seconds 20 calm; {HISTORY} --seconds 20 faults", 130, CASES, 4),
+    Job(
+        "rolling",
+        f'testing/rolling/run {COMMAND_AND_LIBRARY} "$TARGET"/next-level/target/debug/{{keelring,libkeelring_ffi.so}}',
+        80,
+        (*TIMED, "build/next-level"),
+        4,
+    ),
     Job("sanitize", "scripts/sanitize", 150, ("build/sanitize",), 4),
     # The same tests as on Soft-RoCE, under each way of addressing, and those that need a NIC's manners.
     Job(
