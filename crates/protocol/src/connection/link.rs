@@ -252,7 +252,12 @@ impl Connection {
         let (link, mut turn) = (&self.link, pin!(self.link.turns()?.take()));
         let (shared, began) = (link.shared.get()?, self.now());
         loop {
-            let on_link = link.allowance.get().longest_for(shared.uncrossed.get());
+            // The allowance says nothing until this session has made a long round trip.
+            let mut allowance = link.allowance.get();
+            if allowance.tried < EMPTY && !planted!("untried-link-passes-for-wide") {
+                allowance.bytes = ALLOWANCE_MIN;
+            }
+            let on_link = allowance.longest_for(shared.uncrossed.get());
             let idle_at =
                 shared.crossed_at.get().max(began) + on_link + link.distance() + TURN_SLACK;
             if self.now() >= idle_at && !planted!("silent-server-keeps-the-turn") {

@@ -187,7 +187,8 @@ async fn forget_a_format(pool: &[Rc<World>], _: u64) {
     restart_blank(world, ms(0));
     start_an_untold_format(pool, world).await.0.kill();
     pause(world);
-    wardens::restart_with(world, old, ms(0));
+    // A late copy of the format's request would have it recorded again.
+    wardens::restart_with(world, old, ms(3_500));
     set_limit(pool, "later").await;
     world.executor.sleep_until(world.node.away.until()).await;
     expect_no_seat(pool, 2).await;
