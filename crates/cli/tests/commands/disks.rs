@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::exhaustion::{allows_private_mounts, shell};
-use crate::fixture::{Holder, command, eventually, format, json, start, succeeds};
+use crate::fixture::{Holder, command, eventually, format, json, start};
 
 pub fn folder_on_a_disk() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()

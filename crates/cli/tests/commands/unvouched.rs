@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelring::{Client, Options, Transport};
 use keelring_harness::{Site, Warden};
 
-use crate::fixture::{Holder, command, eventually, format, start, succeeds};
+use crate::fixture::{Holder, command, eventually, format, start};
 
 #[test]
 fn nodes_that_have_all_restarted_serve_only_their_holders_until_a_leader_confirms_them() {

@@ -54,6 +54,19 @@ impl Sessions {
         (0..len).filter(|&server| self.known.has(server))
     }
 
+    /// Fails if the pool file's machine of this number may have parcels of which the pool knows nothing.
+    fn expect_undisputed(&self, server: usize) -> Result<(), Failure> {
+        match self.known.servers.get(server).is_some_and(|member| member.is_disputed.get()) {
+            true => Err(self.refusal(server)),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for all numbers.
+    pub fn expect_no_dispute(&self) -> Result<(), Failure> {
+        (0..crate::SERVERS_MAX).try_for_each(|server| self.expect_undisputed(server))
+    }
+
     /// Runs round trips that are harmless to repeat, in as many sessions as that takes. It waits for
     /// a session for as long as `patience`.
     pub async fn on_server<T>(
@@ -218,7 +231,8 @@ impl Remote for Sessions {
                 |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Removed;
             return match self.conn(server).is_some_and(is_removed) {
                 true => Err(Failure::unreachable(server)),
-                false => Ok(is_drained),
+                false if is_drained => self.expect_undisputed(server).map(|()| true),
+                false => Ok(false),
             };
         }
         let copies = self.pool().map(|other| {
@@ -233,6 +247,7 @@ impl Remote for Sessions {
             known.advance(&copy?.map);
         }
 
+        self.expect_undisputed(server)?;
         // They may all have missed the end of an addition.
         let is_reserved =
             known.reserved_for(server).is_some() && !crate::planted!("reserved-server-is-absent");
@@ -271,7 +286,8 @@ impl Remote for Sessions {
                 _ => {}
             }
         }
-        self.expect_unmoved(server, premise).await
+        self.expect_unmoved(server, premise).await?;
+        self.expect_undisputed(server)
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

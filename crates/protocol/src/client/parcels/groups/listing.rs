@@ -69,6 +69,7 @@ impl Groups {
             lookup.shelves = shelves.into();
         }
 
+        self.sessions.expect_no_dispute()?;
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
         let mut indexes = lookup.shelves.values().map(|it| &it.index).filter(|it| !it.is_empty());
@@ -190,7 +191,7 @@ impl Groups {
             })?;
             member.has_ended.set(true);
             if silent.is_empty() && working.is_empty() {
-                return Ok(());
+                return self.sessions.expect_no_dispute();
             } else if silent.is_empty() {
                 late = Some(Failure::TimedOut);
                 continue;
