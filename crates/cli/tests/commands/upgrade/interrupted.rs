@@ -277,6 +277,12 @@ impl World {
         self.operate(changes, async |operator| upgrade(operator, &options, logs).await)
     }
 
+    /// The ledgers of format 7 lie between the names of 68 groups and 240 KiB of settings.
+    fn old_ledgers(&self) -> std::ops::Range<usize> {
+        let layout = self.layout();
+        layout.part(layout.all_slots()) as usize + 72 * 68..layout.page(0) as usize - (240 << 10)
+    }
+
     /// The state of each slot in a region of format 7, from 0 for empty to 3 for taking.
     fn old_slots(&self, server: usize) -> Vec<u8> {
         let words =
@@ -341,15 +347,30 @@ fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
     for (slot, _) in table.filter(|&(_, state)| state == 2) {
         old.regions.borrow_mut()[3][layout.part(slot) as usize] ^= 1;
     }
-    // The ledgers of format 7 lie between the names of 68 groups and 240 KiB of settings.
-    let names_end = layout.part(layout.all_slots()) + 72 * 68;
-    old.regions.borrow_mut()[1][names_end as usize..layout.page(0) as usize - (240 << 10)].fill(7);
+    let ledgers = old.old_ledgers();
+    old.regions.borrow_mut()[1][ledgers].fill(7);
     let partly_lost = cut_everywhere(&old).partly_lost;
     assert!(
         partly_lost.contains("kept")
             && partly_lost.contains("cut")
             && !partly_lost.contains("partial")
     );
+}
+
+#[test]
+fn a_plan_may_overwrite_every_ledger() {
+    let old = World::old();
+    let ledgers = old.old_ledgers();
+    let has_all_plans = |world: &Rc<World>| {
+        let (now, before) = (world.regions.borrow(), old.regions.borrow());
+        now.iter()
+            .zip(&*before)
+            .all(|(now, before)| now[ledgers.clone()] != before[ledgers.clone()])
+    };
+    let cut = |changes| Some(Rc::new(World::clone(&old))).filter(|it| it.upgrade(changes).is_err());
+    let world = (0..).map_while(cut).find(has_all_plans).unwrap();
+    world.regions.borrow_mut().iter_mut().for_each(|it| it[ledgers.clone()].fill(7));
+    assert_eq!(world.upgrade(usize::MAX).unwrap().partly_lost, ["scarred".into()].into());
 }
 
 #[test]
