@@ -11,6 +11,8 @@ use super::operator::{Operator, expect_member};
 use crate::map::{self, Command, Limit, Map, Request};
 use crate::{Fault, Server, Unusable, planted};
 
+const FORGOTTEN: &str = "has a pool that the wardens do not know; run `keelring recover`";
+
 impl Operator<'_> {
     /// Says whether [`format`](Self::format) would refuse, and changes nothing.
     ///
@@ -19,7 +21,8 @@ impl Operator<'_> {
     /// Fails as `format` would.
     pub async fn check_format(&self, server: usize, format: &Format) -> Result<(), ChangeError> {
         let mut map = self.ask(Request::Read).await?;
-        if !map.has_servers() {
+        let is_first = !map.has_servers();
+        if is_first {
             map = self.first_map(server, &[].into(), &[].into())?;
             // One look at all servers does for a command that checks each.
             if map.members().next() == Some(server) {
@@ -28,7 +31,14 @@ impl Operator<'_> {
         }
         let (known, node) = self.node_to_format(map, server, format).await?;
         let check = async { RegionSurvey::of(&node).await?.check(&node, format, &known.map).await };
-        check.await.map(drop).map_err(|fault| known.blame(server, fault))
+        check.await.map(drop).map_err(|fault| match fault {
+            // That fault's own advice would destroy a region that the wardens have merely forgotten.
+            Fault::Unusable(Unusable::OtherHistory) if is_first => ChangeError::Refused(format!(
+                "server {server} ({}) {FORGOTTEN}",
+                known.addresses[server]
+            )),
+            _ => known.blame(server, fault),
+        })
     }
 
     /// Makes every page of a server free, and has the wardens record the new format. If they have no pool, they
@@ -118,9 +128,7 @@ impl Operator<'_> {
         let found = self.read().await;
         let obstacle = |(&server, copy): (&usize, &Result<bool, Fault>)| {
             let why = match copy {
-                Ok(_) if !planted!("second-pool-beside-the-first") => {
-                    "has a pool that the wardens do not know; run `keelring recover`".into()
-                }
+                Ok(_) if !planted!("second-pool-beside-the-first") => FORGOTTEN.into(),
                 Err(Fault::Unusable(Unusable::Version(7 | 11 | 12) | Unusable::Upgrading)) if !force && !planted!("pool-beside-an-old-pool") => {
                     "has a pool that awaits its upgrade; run `keelring upgrade`, which keeps the parcels".into()
                 }
