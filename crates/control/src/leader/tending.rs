@@ -113,7 +113,7 @@ impl Leader {
             map.admit_run(RegionRun::of(conn))?;
             let recorded_by = *recorded_by.get_or_insert(map.revision());
             // A copy must not lend while the other servers could vouch for its original.
-            if self.note_run(conn).await && is_assumed {
+            if !planted!("deposed-leader-stamps") && self.note_run(conn).await && is_assumed {
                 let noted_by = *noted_by.get_or_insert(self.map().revision());
                 if self.is_told(server, noted_by) || planted!("copy-lends-untold") {
                     confirm(&*conn.session).await?;

@@ -2,6 +2,7 @@
 //! fail, the two never lend pages under one number.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures_util::future::join;
@@ -55,6 +56,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
                     pool[0].sleep(rng.up_to(20 * pool[0].scenario.latency)).await;
                     add(pool, OLD + 1, second).await
                 };
+                pool[0].spawn(watch_reservations(pool[0].clone()));
                 join(add(pool, OLD, first), later).await;
             }
             _ => {
@@ -81,6 +83,19 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             pool[0].fail("unsound", format!("the numbers were {before:?}, and are {after:?}"));
         }
     })
+}
+
+/// Fails if a number that is reserved for one machine passes to another, while two additions race.
+async fn watch_reservations(world: Rc<World>) {
+    let mut owners = BTreeMap::new();
+    for _ in 0..200 {
+        for (server, address) in wardens::map(&world).reserved() {
+            if owners.entry(server).or_insert(address.to_owned()) != address {
+                world.fail("unsound", "two machines have reserved one number".into());
+            }
+        }
+        world.sleep(world.scenario.latency).await;
+    }
 }
 
 /// A way to a node that does not answer.

@@ -180,9 +180,17 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
 async fn remove_behind_a_warden(pool: &[Rc<World>], world: &Rc<World>) {
     power_cycle(world);
     world.sleep(LONG).await;
+    // Half of the time, the other servers cannot show it that it is behind, and its successor cannot reach the node.
+    let cut_leader_from = |server: &Rc<World>| {
+        if world.scenario.seed.is_multiple_of(2) {
+            wardens::leader(server).requests_cut.begin(world.now(), 2 * LONG);
+        }
+    };
+    pool.iter().filter(|it| it.index != world.index).for_each(cut_leader_from);
     wardens::depose(world, ms(0));
     world.node.restart(world.now(), LONG);
     remove(pool, world.index).await;
+    cut_leader_from(world);
     world.executor.sleep_until(world.node.away.until() + NOTICE).await;
     if !wardens::is_unstamped(world) {
         world.fail("guessed", "a node that has missed its removal counts as caught up".into());
