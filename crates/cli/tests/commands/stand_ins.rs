@@ -367,3 +367,21 @@ fn an_original_is_refused_once_the_wardens_have_met_its_copy() {
     let _node = serve_here("--assume-current");
     eventually(|| connect().read_parcel(&kept, 0, &mut [0; 8]).ok());
 }
+
+#[test]
+fn a_holder_rejoins_a_later_pool_whose_node_has_restarted_since_its_format() {
+    let volumes = Volumes::new();
+    let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
+    let holder = volumes.serve("first", || {
+        format(&file, "format --seats 16");
+        Holder::new(pool, "holder", 1)
+    });
+    holder.freeze();
+    volumes.serve("second", || begin_pool(&file));
+    volumes.serve("second", || {
+        let _warden = volumes.warden();
+        holder.thaw();
+        eventually(|| (holder.client.stats().leases_lost == 1).then_some(()));
+        eventually(|| holder.client.grab().ok());
+    });
+}

@@ -76,7 +76,7 @@ fn a_region_that_was_assumed_current_lends_only_once_the_leader_has_told_the_oth
     drop(other);
     warden.restart(pool);
     expect_only_the_holder("while the other server would vouch for its original");
-    let _other = serve(1, &[]);
+    let other = serve(1, &[]);
     let mut bytes = [0; 4];
     let connect = || Client::connect(pool, Options::default()).unwrap();
     eventually(|| connect().read_parcel(&parcel, 0, &mut bytes).ok());
@@ -86,6 +86,15 @@ fn a_region_that_was_assumed_current_lends_only_once_the_leader_has_told_the_oth
     eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
     warden.stop();
     drop(_node);
-    let _node = serve(0, &[]);
+    let node = serve(0, &[]);
+    eventually(|| connect().read_parcel(&parcel, 0, &mut bytes).ok());
+
+    // A leader whose log is current waits for the other server too.
+    warden.restart(pool);
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+    drop((node, other));
+    let _node = serve(0, &["--assume-current"]);
+    expect_only_the_holder("under a leader that cannot tell the other server");
+    let _other = serve(1, &[]);
     eventually(|| connect().read_parcel(&parcel, 0, &mut bytes).ok());
 }
