@@ -57,6 +57,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 231 | [A merge is one commit](231-a-merge-is-one-commit.md) | stands |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
+| 890 | [Words with a parity bit](890-words-with-a-parity-bit.md) | stands |
 
 ## Leases, failure detection and recovery
 
@@ -184,6 +185,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 740 | [A pool is full only if every server is](740-full-means-every-server.md) | stands |
 | 741 | [A stream's read takes any copy that is held](741-a-read-takes-any-held-copy.md) | stands |
 | 742 | [Only a count renews a team's room](742-only-a-count-renews-a-teams-room.md) | stands |
+| 821 | [An event does not tell a program of a lost lease](821-a-loss-is-announced.md) | taken back |
 
 ## Sharing pages between clients
 
@@ -210,6 +212,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 673 | [A full list has room for its serial](673-a-full-list-has-room-for-its-serial.md) | stands |
 | 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | **gone**; superseded by [a fix](bug-member-behind-a-cut-lost-its-parcels.md) |
+| 891 | [A place for every slot](891-a-place-for-every-slot.md) | stands |
 
 ## The memory node and RDMA
 
@@ -239,6 +242,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 672 | [What a work list costs a node](672-what-a-work-list-costs-a-node.md) | stands; the target is missed |
 | 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
 | 641 | [The kernel's count vouches for a stop only within one mount](641-a-count-vouches-for-one-mount.md) | stands |
+| 840 | [Each end waits for the device that has its address](840-the-device-with-the-address.md) | stands |
 
 ## Running a pool
 
@@ -270,6 +274,12 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 790 | [Only a proof says that no copy is missing](790-only-a-proof-says-none.md) | stands |
 | 791 | [A region that was assumed current waits for the leader](791-an-assumed-region-waits-for-the-leader.md) | stands |
 | 792 | [A warden's return waits for no silent server](792-no-warden-waits-for-a-silent-roll.md) | **gone**; see 880 |
+| 870 | [The wardens come first, and decide only with a current log](870-one-authority.md) | stands |
+| 871 | [Raft replicates rows](871-rows.md) | stands |
+| 872 | [A running pool rises one level](872-levels.md) | stands |
+| 880 | [The wardens are a fixed list, and change it by a cold start](880-a-fixed-list-of-wardens.md) | stands |
+| 900 | [One upgrade for three formats](900-one-upgrade-for-three-formats.md) | stands |
+| 920 | [New jobs run while a server stays away after a cold start](920-new-jobs-beside-an-absent-server.md) | stands |
 
 ## C and Python
 
@@ -309,6 +319,8 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 682 | [TPC-H on Spark, and Spark's versions](682-tpch-on-spark.md) | stands |
 | 683 | [The scratch directory's times](683-the-scratch-directorys-times.md) | aims mostly missed |
 | 684 | [The guides, from installed packages](684-the-guides-from-installed-packages.md) | stands |
+| 830 | [The plug-in rolls later map stages back itself](830-spark-rolls-back-what-it-can.md) | stands |
+| 831 | [A job that runs without the plug-in runs with it](831-a-job-that-runs-without-the-plug-in.md) | stands |
 
 ## Testing
 
@@ -352,6 +364,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 731 | [Places for repairs](731-places-for-repairs.md) | stands |
 | 732 | [The leader raises a busy group's count](732-the-leader-raises-a-busy-groups-count.md) | stands |
 | 643 | [A false leak, a large stack and uninitialised bytes](643-three-unchecked-suspicions.md) | stands |
+| 820 | [A seal without an answer makes a parcel too](820-a-seal-without-an-answer.md) | stands |
+| 915 | [The simulator's scenes, for wardens that come first](915-scenes-for-wardens-that-come-first.md) | stands |
+| 925 | [The commands under the new control plane](925-the-commands-under-the-new-control-plane.md) | stands |
 
 ## Benchmarks
 
