@@ -36,6 +36,7 @@ mod suites;
 mod world;
 
 pub use base::outcome::{Counts, Outcome, Violation};
+pub use model::full_pool::{FullPoolCase, FullPoolRow};
 pub use model::watching::{IdleFleet, WatchingCost};
 pub use model::{Figures, Model, Second, Traffic};
 pub use run::report::Report;

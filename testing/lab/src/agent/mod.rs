@@ -15,6 +15,7 @@ mod notes;
 mod nothing;
 mod ownership;
 mod pace;
+mod perfect;
 mod probe;
 mod recorder;
 mod run_queue;
@@ -42,6 +43,7 @@ use c_library::CLibrary;
 use notes::Notes;
 use nothing::Nothing;
 use ownership::Registry;
+use perfect::Perfect;
 use recorder::Recorder;
 pub(crate) use worker::MISS_NS;
 
@@ -145,6 +147,10 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     }
     if workload.clients.interface == Interface::Nothing {
         return serve(agent, || Ok(Nothing::new(&workload.pool)));
+    }
+    if workload.clients.interface == Interface::Perfect {
+        let table = Table::open(&agent.assignment.table, &workload.pool)?;
+        return serve(agent, || Ok(Perfect::new(&workload.pool, table.held())));
     }
     let pool = Pool::load(&agent.assignment.pool_file)?;
     if workload.pool.redis {

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::{io, ptr, slice};
 
 use anyhow::{Context, Result};
@@ -81,6 +82,13 @@ impl Table {
         Owners::new(leases, entries, self.pool.pages_per_server)
     }
 
+    /// A count of the pages that all clients hold, which only the perfect allocator keeps.
+    pub(crate) fn held(&self) -> &AtomicU64 {
+        // SAFETY: the mapping's last word is aligned, lies beyond the entries, and lasts as long as `self`.
+        // Every process touches it only through this atomic.
+        unsafe { AtomicU64::from_ptr(self.start.byte_add(self.len - 8).cast()) }
+    }
+
     fn map(file: File, pool: &PoolSpec) -> io::Result<Self> {
         let len = len(pool);
         let checked = |at| if at == MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(at) };
@@ -115,5 +123,5 @@ fn lease_words(pool: &PoolSpec) -> usize {
 }
 
 fn len(pool: &PoolSpec) -> usize {
-    (8 * lease_words(pool) + pool.pages() as usize * 4).next_multiple_of(HUGE_PAGE)
+    (8 * lease_words(pool) + pool.pages() as usize * 4 + 8).next_multiple_of(HUGE_PAGE)
 }

@@ -19,7 +19,6 @@ use crate::record::distribution::Distribution;
 use crate::record::lives::Stage;
 use crate::record::service::{Tally, Timed, silent_handout_s_max};
 use crate::record::{Mark, Record, Usage};
-use crate::workload::Interface;
 
 /// The outcome of a run. Rates, shares and times cover the measured seconds; the verdict covers all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -254,7 +253,7 @@ impl Report {
             (!times.0.is_empty()).then(|| Percentiles::from(&times))
         };
         let of_wardens = ticks.iter().filter(|tick| tick.is_warden).map(|tick| tick.used.cpu_us);
-        let is_real = workload.clients.interface != Interface::Nothing;
+        let is_real = workload.clients.interface.is_real();
         let used = ticks
             .iter()
             .fold(Usage::default(), |sum, tick| sum.combine(tick.used, u64::saturating_add));

@@ -29,6 +29,7 @@ impl Report {
             Interface::Rust => fabric.into(),
             Interface::C => format!("{fabric}, through C"),
             Interface::Nothing => "an allocator that does nothing".into(),
+            Interface::Perfect => "a perfect allocator".into(),
         };
         let Self { clients, threads_per_client: threads, seconds, run_pages, .. } = self;
         writeln!(

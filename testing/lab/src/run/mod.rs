@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::local::fleet::Fleet;
 use crate::local::samples::Sampler;
 use crate::nemesis::{Nemesis, Relays};
-use crate::workload::{Interface, PoolSpec};
+use crate::workload::PoolSpec;
 use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
@@ -53,7 +53,7 @@ pub fn run(
     // So many background threads outweigh the servers at any nice value.
     let real_time = workload.pool.real_time.or(Some(workload.clients.count >= 1000));
     let spec = PoolSpec { real_time, ..workload.pool.clone() };
-    let has_servers = workload.clients.interface != Interface::Nothing;
+    let has_servers = workload.clients.interface.is_real();
     let mut cluster =
         has_servers.then(|| Cluster::blank(program, &spec, workload.seed)).transpose()?;
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();

@@ -208,6 +208,15 @@ pub enum Interface {
     C,
     /// An allocator that does nothing and has no servers. It shows what the machine itself misses.
     Nothing,
+    /// The same with one shared count of the pages that are held. It refuses only what the pool lacks.
+    Perfect,
+}
+
+impl Interface {
+    /// Whether its pages exist, on servers.
+    pub(crate) fn is_real(self) -> bool {
+        matches!(self, Interface::Rust | Interface::C)
+    }
 }
 
 /// The first few clients each get a few cores, which their threads keep full.

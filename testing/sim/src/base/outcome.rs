@@ -32,6 +32,8 @@ pub struct Counts {
     pub bytes: u64,
     /// Work lists that the server executed.
     pub round_trips: u64,
+    /// The same by the step that each list names first, if the run is not checked. Wardens' lists count as `warden`.
+    pub round_trips_by_step: BTreeMap<&'static str, u64>,
     /// Times that workers woke a background thread.
     pub wake_ups: u64,
     /// Pages that went from an outbox to a reserve.

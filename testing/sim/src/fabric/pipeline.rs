@@ -388,7 +388,17 @@ impl Sent {
             ends.world.count_fault("verb_after_session");
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
-            ends.world.counts.borrow_mut().round_trips += u64::from(!ends.process.is_warden());
+            let (mut counts, is_warden) =
+                (ends.world.counts.borrow_mut(), ends.process.is_warden());
+            counts.round_trips += u64::from(!is_warden);
+            if !ends.world.scenario.checked {
+                let step = self.posted.work.labels().first().unwrap_or(&"counters");
+                *counts
+                    .round_trips_by_step
+                    .entry(if is_warden { "warden" } else { step })
+                    .or_default() += 1;
+            }
+            drop(counts);
             ends.hear(self.posted.ack, self.posted.guess);
         }
     }

@@ -1,5 +1,6 @@
 //! What the model counts, and the figures that it reports.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelring_protocol::Branch;
@@ -41,8 +42,10 @@ pub struct Figures {
     pub refused_share: f64,
     /// The share of those that waited for over a millisecond first.
     pub slow_refusal_share: f64,
-    /// The round trips in a second, at all servers together.
+    /// The clients' round trips in a second, at all servers together.
     pub round_trips_per_s: f64,
+    /// The mean number of servers with which a client had a session.
+    pub servers_per_client: f64,
     /// The bytes that all servers read and wrote in a second. A scaled model moves fewer.
     pub bytes_per_s: f64,
     /// How often in a second workers woke their background threads.
@@ -62,7 +65,7 @@ pub struct Figures {
 }
 
 /// One second of a model's [`Figures`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Second {
     /// The pages that workers received.
     pub pages: u64,
@@ -72,8 +75,14 @@ pub struct Second {
     pub misses: u64,
     /// Those that were refused or dropped.
     pub refused: u64,
-    /// The round trips at all servers.
+    /// Those refusals that were no quicker than a miss.
+    pub tardy_refusals: u64,
+    /// The clients' round trips at all servers.
     pub round_trips: u64,
+    /// The same by the step that each names first. The wardens' round trips are here too, as `warden`.
+    pub round_trips_by_step: BTreeMap<&'static str, u64>,
+    /// The share of the pool that workers held at its end.
+    pub held_share: f64,
     /// The bytes that all servers read and wrote.
     pub bytes: u64,
     /// The times that workers woke their background threads.
@@ -88,6 +97,13 @@ pub struct Second {
     pub reserve_share_max: f64,
 }
 
+/// One client's pages, and the servers with which it has a session.
+pub(super) struct Levels {
+    pub held: u64,
+    pub reserved: u64,
+    pub servers: u64,
+}
+
 pub(super) struct Log {
     model: Model,
     /// When the measurement began.
@@ -98,6 +114,8 @@ pub(super) struct Log {
     waits: Vec<Duration>,
     slow_refusals: u64,
     reserve_shares: Vec<f64>,
+    /// The sum of all samples of all clients' servers.
+    servers: u64,
 }
 
 fn share(part: u64, whole: u64) -> f64 {
@@ -109,7 +127,7 @@ impl Log {
         let seconds = vec![Second::default(); model.length.as_secs_f64().ceil() as usize];
         let (start, waits, slow_refusals, reserve_shares) = Default::default();
         let clients = vec![(0, 0); model.clients];
-        Log { model, start, seconds, clients, waits, slow_refusals, reserve_shares }
+        Log { model, start, seconds, clients, waits, slow_refusals, reserve_shares, servers: 0 }
     }
 
     /// Begins to measure.
@@ -131,6 +149,7 @@ impl Log {
         second.grabs += 1;
         second.misses += u64::from(is_miss);
         second.refused += u64::from(pages == 0);
+        second.tardy_refusals += u64::from(pages == 0 && wait > PROMPT);
         self.clients[client].0 += u64::from(is_miss);
         self.clients[client].1 += 1;
         match pages {
@@ -140,13 +159,29 @@ impl Log {
     }
 
     /// Takes the counts of the sample period that ends now.
-    pub fn sample(&mut self, world: &World, reserved: u64) {
-        let Counts { round_trips, bytes, wake_ups, trimmed, reused, branches, .. } =
-            world.counts.take();
+    pub fn sample(&mut self, world: &World, clients: &[Levels]) {
+        let Counts {
+            round_trips,
+            round_trips_by_step,
+            bytes,
+            wake_ups,
+            trimmed,
+            reused,
+            branches,
+            ..
+        } = world.counts.take();
+        let sum = |count: fn(&Levels) -> u64| clients.iter().map(count).sum::<u64>();
+        let (reserved, held_share) =
+            (sum(|it| it.reserved), sum(|it| it.held) as f64 / self.model.pages());
+        self.servers += sum(|it| it.servers);
         let (scale, reserve_share) = (self.model.scale, reserved as f64 / self.model.pages());
         self.reserve_shares.push(reserve_share);
         let second = self.second(world.now() - SAMPLE_PERIOD).expect("it is being measured");
         second.round_trips += round_trips;
+        for (step, count) in round_trips_by_step {
+            *second.round_trips_by_step.entry(step).or_default() += count;
+        }
+        second.held_share = held_share;
         second.bytes += bytes;
         second.wake_ups += wake_ups;
         second.skip_finds += branches.get(&Branch::SkippedBatchFound).unwrap_or(&0);
@@ -182,6 +217,7 @@ impl Log {
             refused_share: share(refused, grabs),
             slow_refusal_share: share(self.slow_refusals, refused),
             round_trips_per_s: rate(|at| at.round_trips),
+            servers_per_client: self.servers as f64 / (reserve_shares.len() * model.clients) as f64,
             bytes_per_s: rate(|at| at.bytes),
             wake_ups_per_s: rate(|at| at.wake_ups),
             reserve_share: reserve_shares.iter().sum::<f64>() / reserve_shares.len() as f64,

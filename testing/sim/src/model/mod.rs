@@ -7,16 +7,18 @@
 //! show what full cores then do to that work. Nothing checks the promises here.
 
 mod figures;
+pub mod full_pool;
 mod node;
 mod traffic;
 pub mod watching;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::Policy;
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::layout::Geometry;
 
 pub use figures::{Figures, Second};
@@ -44,6 +46,8 @@ pub struct Model {
     pub clients: usize,
     /// The clients' policy.
     pub policy: Policy,
+    /// Whether one shared counter serves the workers instead. It refuses a grab only if the pool lacks the pages.
+    pub is_perfect: bool,
     /// The share of the pool that the clients hold when the traffic starts.
     pub held_share: f64,
     /// The pages that the fleet grabs in a second at its peak.
@@ -78,6 +82,7 @@ impl Model {
             geometry: Geometry::new(1 << 26),
             clients: 640,
             policy: Policy::default(),
+            is_perfect: false,
             held_share: 0.8,
             pages_per_s: 25e6,
             traffic: Traffic::Steady,
@@ -160,6 +165,12 @@ impl Model {
         f64::from(self.geometry.pages) * self.servers as f64
     }
 
+    /// The pages that a client holds between its runs, so long after the warm-up began.
+    fn holding(&self, at: Duration, client: usize) -> usize {
+        let mean = (self.pages() * self.held_share) as usize / self.clients;
+        (mean as f64 * self.traffic.holding(at, client, self.clients)) as usize
+    }
+
     /// Runs the model. The same model always gives the same figures.
     ///
     /// # Errors
@@ -187,9 +198,13 @@ impl Model {
 
     async fn run(self, pool: &[Rc<World>], log: &Rc<RefCell<Log>>) {
         let world = &pool[0];
-        pool.iter().for_each(|world| _ = fleet::start_warden(world));
-        let nodes = (0..self.clients).map(|number| ComputeNode::start(self, number, pool, log));
-        let nodes = join_all(nodes).await;
+        match self.servers > SMALL_POOL {
+            true => _ = fleet::start_pool_warden(pool),
+            false => pool.iter().for_each(|world| _ = fleet::start_warden(world)),
+        }
+        let free = self.is_perfect.then(|| Rc::new(Cell::new(self.pages() as usize)));
+        let start = |number| ComputeNode::start(self, number, pool, free.clone(), log);
+        let nodes = join_all((0..self.clients).map(start)).await;
         world.sleep(REST).await;
 
         let start = world.now() + self.warm_up;
@@ -199,7 +214,7 @@ impl Model {
         while world.now() < start + self.length {
             self.traffic.strike(world.now() - start, world);
             world.sleep(SAMPLE_PERIOD).await;
-            log.borrow_mut().sample(world, nodes.iter().map(|node| node.reserved()).sum());
+            log.borrow_mut().sample(world, &Vec::from_iter(nodes.iter().map(|node| node.levels())));
         }
         if nodes.iter().any(|node| node.has_lost_a_lease()) {
             world.fail("evicted", "a client of the model lost its lease".into());

@@ -4,11 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::ServerId;
 use keelring_protocol::client::cache::{Grab, Handle};
 
 use super::Model;
-use super::figures::{Log, SAMPLE_PERIOD};
+use super::figures::{Levels, Log, SAMPLE_PERIOD};
 use super::traffic::{Returns, Traffic};
 use crate::actors::client::Client;
 use crate::base::executor::{Time, ms};
@@ -33,11 +32,21 @@ pub(super) struct ComputeNode {
     model: Model,
     number: usize,
     client: Rc<Client>,
-    /// The pages that the node has, and how many it has when the traffic starts.
     held: RefCell<Vec<Handle>>,
-    share: usize,
+    /// When the warm-up began.
+    began_at: Cell<Time>,
+    /// The pool's free pages, if the allocator is [perfect](Model::is_perfect).
+    free: Option<Rc<Cell<usize>>>,
     threads_busy: Cell<usize>,
     log: Rc<RefCell<Log>>,
+}
+
+/// Makes up so many pages, unless the pool lacks them.
+fn grab_perfectly(free: &Cell<usize>, count: usize, pages: &mut Vec<Handle>) -> bool {
+    let Some(left) = free.get().checked_sub(count) else { return false };
+    free.set(left);
+    pages.resize(pages.len() + count, Handle::default());
+    true
 }
 
 impl ComputeNode {
@@ -46,13 +55,17 @@ impl ComputeNode {
         model: Model,
         number: usize,
         pool: &[Rc<World>],
+        free: Option<Rc<Cell<usize>>>,
         log: &Rc<RefCell<Log>>,
     ) -> Rc<ComputeNode> {
         let world = &pool[0];
         world.sleep(world.rng.up_to(ms(1_000))).await;
         let client = Client::start_on(pool, model.policy).remove(0);
-        let share = (model.pages() * model.held_share) as usize / model.clients;
+        let share = model.holding(Duration::ZERO, number);
         let mut held = Vec::with_capacity(share + share / 4);
+        if let Some(free) = &free {
+            grab_perfectly(free, share, &mut held);
+        }
         while held.len() < share {
             let count = (share - held.len()).min(share.div_ceil(40));
             let mut grab = Grab::new(&*client.cache, count, count, ms(10_000));
@@ -60,12 +73,14 @@ impl ComputeNode {
             world.sleep(world.rng.up_to(ms(40))).await;
         }
         let (held, threads_busy, log) = (RefCell::new(held), Cell::new(0), log.clone());
-        Rc::new(ComputeNode { model, number, client, held, share, threads_busy, log })
+        let began_at = Cell::new(world.now());
+        Rc::new(ComputeNode { model, number, client, held, began_at, free, threads_busy, log })
     }
 
     /// Starts runs at random times, whether or not earlier runs have ended.
     pub async fn offer(self: Rc<Self>, start: Time) {
         let (world, model) = (self.client.world(), &self.model);
+        self.began_at.set(world.now());
         let runs_per_s = model.pages_per_s / (model.clients * self.run_len()) as f64;
         loop {
             let at = world.now().checked_sub(start);
@@ -122,7 +137,9 @@ impl ComputeNode {
 
     async fn grab(&self, count: usize, pages: &mut Vec<Handle>) -> bool {
         let cache = &*self.client.cache;
-        if let Some(page) = (count == 1).then(|| cache.try_grab()).flatten() {
+        if let Some(free) = &self.free {
+            return grab_perfectly(free, count, pages);
+        } else if let Some(page) = (count == 1).then(|| cache.try_grab()).flatten() {
             pages.push(page);
             return true;
         }
@@ -135,7 +152,11 @@ impl ComputeNode {
         let (rng, mut held) = (&self.client.world().rng, self.held.borrow_mut());
         for _ in 0..count.min(held.len()) {
             let position = rng.below(held.len() as u64) as usize;
-            self.client.cache.give_back(held.swap_remove(position));
+            let page = held.swap_remove(position);
+            match &self.free {
+                Some(free) => free.update(|free| free + 1),
+                None => self.client.cache.give_back(page),
+            }
         }
     }
 
@@ -148,13 +169,18 @@ impl ComputeNode {
     }
 
     fn surplus(&self) -> usize {
-        self.held.borrow().len().saturating_sub(self.share)
+        let at = self.client.world().now() - self.began_at.get();
+        self.held.borrow().len().saturating_sub(self.model.holding(at, self.number))
     }
 
-    pub fn reserved(&self) -> u64 {
-        (0..self.model.servers)
-            .map(|server| self.client.cache.levels(ServerId::new(server)).reserved)
-            .sum()
+    pub fn levels(&self) -> Levels {
+        let cache = &self.client.cache;
+        let each = cache.server_numbers().map(|server| cache.levels(server));
+        Levels {
+            held: self.held.borrow().len() as u64,
+            reserved: each.clone().map(|levels| levels.reserved).sum(),
+            servers: each.count() as u64,
+        }
     }
 
     pub fn has_lost_a_lease(&self) -> bool {

@@ -1,5 +1,6 @@
 //! How the model's load varies over time and between clients.
 
+use std::f64::consts::TAU;
 use std::time::Duration;
 
 use crate::base::executor::ms;
@@ -19,6 +20,15 @@ const HOT: (usize, f64, Duration) = (10, 0.75, ms(2_000));
 
 /// When clients begin to return half of what they ask for, and when they begin to shrink again.
 const DRY: (Duration, Duration) = (ms(2_000), ms(6_000));
+
+/// How often the ranks of skewed clients change.
+const SHIFT: Duration = ms(2_000);
+
+/// By which share of the mean their holdings swing, and how long one swing takes.
+const SWING: (f64, Duration) = (0.05, ms(10_000));
+
+/// When an overload's returns stop, when they begin again, and when its clients shrink.
+pub(super) const OVERLOAD: [Duration; 3] = [ms(1_000), ms(5_000), ms(9_000)];
 
 /// When the first server falls silent, and for how long.
 const SILENCE: (Duration, Duration) = (ms(1_000), ms(3_000));
@@ -47,6 +57,11 @@ pub enum Traffic {
     Silent,
     /// The load is steady, and one server loses one packet in twenty.
     Lossy,
+    /// Clients' rates follow Zipf's law, and their ranks shift. Their holdings are unequal, and swing.
+    Skew,
+    /// Clients with unequal holdings return nothing for four seconds. For four more, they ask for twice what
+    /// they return. Then they shrink.
+    Overload,
 }
 
 /// Which pages a client returns.
@@ -63,13 +78,28 @@ pub(super) enum Returns {
     Everything,
 }
 
+/// A client's size as a multiple of the mean.
+fn weight(client: usize, clients: usize) -> f64 {
+    0.5 + (client as f64 + 0.5) / clients as f64
+}
+
 impl Traffic {
     /// A client's rate as a multiple of the mean peak rate, and what the client returns. `at` is
     /// `None` during the warm-up.
     pub(super) fn at(self, at: Option<Duration>, client: usize, clients: usize) -> (f64, Returns) {
-        let usual = 0.5 + (client as f64 + 0.5) / clients as f64;
+        let usual = weight(client, clients);
+        if self == Traffic::Skew {
+            let epoch = at.map_or(0, |at| 1 + at.div_duration_f64(SHIFT) as usize);
+            let rank = 1 + (7 * client + 11 * epoch) % clients;
+            let sum: f64 = (1..=clients).map(|rank| 1.0 / rank as f64).sum();
+            return (clients as f64 / rank as f64 / sum, Returns::Gradually);
+        }
         let Some(at) = at else { return (usual, Returns::Gradually) };
         match self {
+            Traffic::Overload if (OVERLOAD[0]..OVERLOAD[1]).contains(&at) => {
+                (usual, Returns::Nothing)
+            }
+            Traffic::Overload if (OVERLOAD[1]..OVERLOAD[2]).contains(&at) => (usual, Returns::Half),
             Traffic::Stages if at.as_nanos() % STAGE.1.as_nanos() < STAGE.0.as_nanos() => {
                 (usual, Returns::Nothing)
             }
@@ -89,9 +119,17 @@ impl Traffic {
             Traffic::Handover if client.is_multiple_of(2) => (usual, Returns::Instead),
             Traffic::Handover => (2.0 * usual, Returns::Nothing),
             Traffic::Dry if at < DRY.1 => (usual, Returns::Half),
-            Traffic::Steady | Traffic::Dry | Traffic::Large | Traffic::Silent | Traffic::Lossy => {
-                (usual, Returns::Gradually)
-            }
+            _ => (usual, Returns::Gradually),
+        }
+    }
+
+    /// What a client holds between its runs, as a multiple of the mean, so long after the warm-up began.
+    pub(super) fn holding(self, at: Duration, client: usize, clients: usize) -> f64 {
+        let phase = at.div_duration_f64(SWING.1) + (13 * client % clients) as f64 / clients as f64;
+        match self {
+            Traffic::Skew => weight(client, clients) + SWING.0 * (TAU * phase).sin(),
+            Traffic::Overload => weight(client, clients),
+            _ => 1.0,
         }
     }
 

@@ -91,6 +91,8 @@ enum Via {
     Redis,
     /// An allocator that does nothing, which shows what the machine itself misses
     Nothing,
+    /// One shared counter, which refuses only what the pool lacks
+    Perfect,
 }
 
 impl Via {
@@ -100,6 +102,7 @@ impl Via {
             Self::C => ("c", false),
             Self::Redis => ("rust", true),
             Self::Nothing => ("nothing", false),
+            Self::Perfect => ("perfect", false),
         };
         format!("clients.interface='{interface}'\npool.redis={is_redis}")
     }

@@ -1,10 +1,10 @@
-//! `keelring-lab sim --model` and `keelring-lab sim --cold-grabs`
+//! `keelring-lab sim --model`, `--full-pool` and `--cold-grabs`
 
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use keelring_sim::{Figures, Model};
+use anyhow::{Result, anyhow, ensure};
+use keelring_sim::{Figures, FullPoolCase, FullPoolRow, Model};
 
 /// Runs the standard cases of these names, or all of them, on so many threads.
 pub fn run(names: &[String], scale: u32, seed: u64, threads: usize, json: bool) -> Result<()> {
@@ -42,6 +42,23 @@ pub fn run(names: &[String], scale: u32, seed: u64, threads: usize, json: bool) 
             at.trimmed_per_s / 1e6,
             at.reused_per_s / 1e6,
         );
+    }
+    Ok(())
+}
+
+/// Runs the full pool's cases whose names contain one of these texts, or all of them.
+pub fn full_pool(texts: &[String], seed: u64, threads: usize, json: bool) -> Result<()> {
+    let mut cases = FullPoolCase::all();
+    cases.retain(|case| texts.is_empty() || texts.iter().any(|text| case.name.contains(text)));
+    ensure!(!cases.is_empty(), "no case has such a name; try skew-99.5-on-32 or overload");
+    let models = cases.iter().flat_map(|case| case.models(seed));
+    let found = measure_all(models.collect(), threads)?;
+    let rows = cases.iter().zip(found.as_chunks().0).flat_map(|(case, found)| case.rows(found));
+    if json {
+        println!("{:#}", serde_json::json!({ "simulated": true, "rows": Vec::from_iter(rows) }));
+    } else {
+        println!("{}", FullPoolRow::HEADING);
+        rows.for_each(|row| println!("{row}"));
     }
     Ok(())
 }

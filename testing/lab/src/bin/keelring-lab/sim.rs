@@ -48,6 +48,11 @@ pub struct Args {
     #[arg(value_parser = PossibleValuesParser::new(Model::cases().map(|(name, _)| name)))]
     #[arg(conflicts_with_all = ["suite", "seeds", "trace", "cold_grabs"])]
     model: Option<Vec<String>>,
+    /// Instead, measure the policy on a nearly full pool, beside a perfect allocator: the cases whose names
+    /// contain one of these texts, or all of them
+    #[arg(long, value_name = "TEXT", num_args = 0..)]
+    #[arg(conflicts_with_all = ["suite", "seeds", "trace", "cold_grabs", "model"])]
+    full_pool: Option<Vec<String>>,
     /// Let one page of the model stand for this many; at 1, each case takes about 8 GiB
     #[arg(long, default_value_t = 8, requires = "model")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=256))]
@@ -72,6 +77,8 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     } else if args.cold_grabs {
         return model::cold_grabs(args.json);
+    } else if let Some(texts) = &args.full_pool {
+        return model::full_pool(texts, args.first_seed.unwrap_or(0), threads, args.json);
     } else if let Some(names) = &args.model {
         return model::run(names, args.scale, args.first_seed.unwrap_or(0), threads, args.json);
     }
