@@ -132,12 +132,13 @@ impl PoolSpec {
         }
     }
 
-    /// Regions that would take over a quarter of this machine's memory are not pinned.
+    /// On the stand-in, regions that would take over a quarter of this machine's memory are not pinned.
     pub(crate) fn transport(&self) -> Transport {
         let Some(mut device) = self.rdma.clone() else { return Transport::Tcp };
         let machine = rustix::system::sysinfo();
         let memory = machine.totalram * u64::from(machine.mem_unit);
-        device.on_demand |= self.servers as u64 * self.geometry().region_len() > memory / 4;
+        device.on_demand |= std::env::var_os("STAND_IN_DIRECTORY").is_some()
+            && self.servers as u64 * self.geometry().region_len() > memory / 4;
         Transport::Rdma(device)
     }
 
