@@ -55,7 +55,7 @@ pub struct FullPoolRow {
 }
 
 impl FullPoolCase {
-    /// Skew and bursts at four degrees of fullness, and overloads, each on 4, 32 and 128 servers.
+    /// Skew and bursts at four degrees of fullness, runaway clients, and overloads, each on 4, 32 and 128 servers.
     pub fn all() -> Vec<FullPoolCase> {
         let mut cases = Vec::new();
         let mut add = |name: &str, servers: usize, pages: u32, model: Model| {
@@ -75,6 +75,12 @@ impl FullPoolCase {
                     add(&format!("{name}-{percent}"), servers, PAGES, model);
                 }
             }
+            add(
+                "runaway",
+                servers,
+                PAGES,
+                Model { traffic: Traffic::Runaway, held_share: 0.97, ..slice },
+            );
             add("overload", servers, PAGES, Model { clients: 160, ..overload });
         }
         add("overload", 8, PAGES / 4, Model { pages_per_s: pages_per_s / 4.0, ..overload });
@@ -102,6 +108,7 @@ impl FullPoolCase {
                     (" after", shrink + 1..end),
                 ]
             }
+            Traffic::Runaway => vec![("", 2..end)],
             _ => vec![("", 0..end)],
         };
         phases.into_iter().map(|(phase, seconds)| self.row(phase, seconds, found)).collect()

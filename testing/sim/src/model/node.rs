@@ -131,6 +131,7 @@ impl ComputeNode {
         match returns {
             Returns::Half => self.give_back(run / 2),
             Returns::Gradually => self.give_back(self.surplus().min(2 * run)),
+            Returns::AtLeastHalf => self.give_back(self.surplus().clamp(run / 2, 2 * run)),
             Returns::Nothing | Returns::Instead | Returns::Everything => {}
         }
     }

@@ -62,6 +62,8 @@ pub enum Traffic {
     /// Clients with unequal holdings return nothing for four seconds. For four more, they ask for twice what
     /// they return. Then they shrink.
     Overload,
+    /// A tenth of the clients grab four times as fast, and return nothing. The others go on returning.
+    Runaway,
 }
 
 /// Which pages a client returns.
@@ -74,6 +76,8 @@ pub(super) enum Returns {
     Instead,
     /// After each run, what it holds beyond its share, but at most twice the run.
     Gradually,
+    /// The same, but at least half as many pages as the run asked for.
+    AtLeastHalf,
     /// All that it holds beyond its share, at once.
     Everything,
 }
@@ -109,6 +113,8 @@ impl Traffic {
                 (usual * BURSTS.0 as f64, Returns::Nothing)
             }
             Traffic::Stages | Traffic::Bursts => (0.0, Returns::Everything),
+            Traffic::Runaway if client.is_multiple_of(10) => (4.0 * usual, Returns::Nothing),
+            Traffic::Runaway => (usual, Returns::AtLeastHalf),
             Traffic::Hot => {
                 let (count, share, shift) = HOT;
                 let is_hot = client / count == at.div_duration_f64(shift) as usize;
