@@ -6,7 +6,7 @@
 2. Places came free as jobs ended, and new jobs took them before the leader's next round.
 3. The servers that were left had fewer places than the groups needed.
 
-**The decision.** [The leader](../crates/protocol/src/admin/leader/shares/places.rs) keeps one place for the indexes while the pool has pairs. A group that lacks a copy, and has found a server full, gets the next place there. `doctor` warns at 90%. That ends the first two.
+**The decision.** [The leader](../crates/control/src/leader/shares/places.rs) keeps one place for the indexes while the pool has pairs. A group that lacks a copy, and has found a server full, gets the next place there. `doctor` warns at 90%. That ends the first two.
 
 **The third has no fix in this format.** Three servers of N places hold 1.5 N groups with one pair each, as the manual allows. After one loss, those need 3 N places, and 2 N are left. So a fix must refuse such groups, add places, or let groups share a place.
 
@@ -22,4 +22,4 @@ A place is therefore room, as a page is. No put is refused for the pages that it
 **The cost.** One group fewer on each server of a pool with pairs. The wardens took that place anyway with their first move.
 
 **Tests.** `room/place-for-an-index` and `room/repair-gets-the-next-place`, each with a planted bug. The first passed with its bug while it only demanded copies in two racks, since the leader kept sealing copies that no index named. It now reads after a second outage.
-`repair_stops_at_the_most_groups` still shows the third way.
+Format 13 has ended the third way too, by [a place for every slot](891-a-place-for-every-slot.md).

@@ -1,18 +1,14 @@
 //! `keelring format` makes every page of a server free.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Format};
-use keelring::{Error, Pool, Unusable};
+use keelring::{Busy, Error, Invalid, Pool, Unusable};
 
-use crate::flags::{ChosenServers, not_a_member};
+use crate::flags::{ChosenServers, explain_wait, not_a_member};
 use crate::nodes::check_distinct_nodes;
 use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::in_waves;
 use crate::shape::{Reference, Shape, reference_geometry};
-
-const TAKEOVER_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,9 +17,7 @@ pub struct Args {
     /// Destroy a pool that is in use, or whatever else a region holds
     #[arg(long)]
     force: bool,
-    /// Found the pool, which lives on no server that the pool file lacks. The very file that `init` wrote needs no flag
-    #[arg(long)]
-    new: bool,
+
     #[command(flatten)]
     shape: Shape,
     // A benchmark then sees an aged pool. It is off by default, because it doubles the format's time.
@@ -40,17 +34,25 @@ pub fn run(args: Args) -> Result<()> {
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
     let (now, servers) = args.servers.load()?;
-    // The force is meant for one region, but a new founding would cost all the others too.
+    // The force is meant for one region, but a new pool would cost all the others too.
     ensure!(
         !(args.force && now.awaits_upgrade()) || servers.len() == now.pool.numbers().count(),
         "the pool awaits its upgrade; run `keelring upgrade`, or destroy all of it without --server"
     );
-    let mut pool = now.pool;
-    pool.is_new |= args.new;
+    let pool = now.pool;
     let reference = reference_geometry(&pool, &servers);
     let size = pool.numbers().count();
     let plans =
         in_waves(&servers, size, |server| Ok((server, args.plan(&pool, server, reference)?)));
+    // A wrong pool file, or a region that the wardens wait for, may be why they gave no answer.
+    let is_unanswered = |plan: &Result<_>| {
+        let error = plan.as_ref().err().and_then(|error| error.downcast_ref());
+        matches!(error, Some(Error::Busy(Busy::Undecided) | Error::Invalid(Invalid::NoWarden)))
+    };
+    if plans.iter().any(is_unanswered) {
+        let is_blank = |it: &Error| matches!(it, Error::Unusable { reason: Unusable::Blank, .. });
+        now.missed.iter().filter(|it| !is_blank(it)).for_each(|it| eprintln!("warning: {it}"));
+    }
     let plans = all(plans, "nothing was formatted")?;
 
     let outcomes = in_waves(&plans, size, |(server, format)| {
@@ -60,18 +62,10 @@ pub fn run(args: Args) -> Result<()> {
         Ok(server)
     });
     let formatted = all(outcomes, "those servers are refused until they are formatted again")?;
-    // Wardens that have outlived a power cycle need a moment to take the new regions over.
-    let began = Instant::now();
-    let now = loop {
-        let now = admin::configuration(&pool)?;
-        match formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
-            None => break now,
-            Some(_) if began.elapsed() < TAKEOVER_TIME => std::thread::sleep(TAKEOVER_TIME / 50),
-            Some((server, why)) => bail!(
-                "another format ran at the same time, and server {server} cannot be used: {why}"
-            ),
-        }
-    };
+    let now = admin::configuration(&pool)?;
+    if let Some((server, why)) = formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
+        bail!("another format ran at the same time, and server {server} cannot be used: {why}");
+    }
     if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
         warn_of_missed(&now);
     }
@@ -107,8 +101,14 @@ impl Args {
 
 /// Every server's result, or every server's error.
 fn all<T>(outcomes: Vec<Result<T>>, consequence: &str) -> Result<Vec<T>> {
-    let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
-    let errors: String = errors.map(|error| format!("\n  {error}")).collect();
+    let (mut results, mut errors) = (Vec::new(), Vec::new());
+    for outcome in outcomes {
+        outcome.map_or_else(|error| errors.push(error), |result| results.push(result));
+    }
+    // The wardens give every server the same refusal.
+    errors.dedup_by_key(|error| error.to_string());
+    let errors: String =
+        errors.into_iter().map(|error| format!("\n  {}", explain_wait(error))).collect();
     ensure!(errors.is_empty(), "{consequence}:{errors}");
-    Ok(outcomes.into_iter().flatten().collect())
+    Ok(results)
 }

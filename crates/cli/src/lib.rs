@@ -14,6 +14,7 @@ mod http;
 mod init;
 mod key;
 mod launch;
+mod levels;
 mod limit;
 mod logger;
 mod memnode;
@@ -22,6 +23,7 @@ mod nodes;
 mod output;
 mod parallel;
 mod program;
+mod recover;
 mod reference;
 mod scratch;
 mod server;
@@ -41,9 +43,17 @@ use clap::Parser;
 
 pub use program::set_interpreter;
 
+/// What `--version` prints after the name.
+fn version() -> &'static str {
+    static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        format!("{} ({})", env!("CARGO_PKG_VERSION"), keelring::Level::supported())
+    });
+    &VERSION
+}
+
 /// A free-page allocator for a pool of remote memory.
 #[derive(Parser)]
-#[command(name = "keelring", version)]
+#[command(name = "keelring", version = version())]
 pub enum Command {
     /// Run a whole pool on this machine, until Ctrl-C
     Up(up::Args),
@@ -73,6 +83,8 @@ pub enum Command {
     Group(group::Args),
     /// Add a server to a running pool, drain one, or remove one
     Server(server::Args),
+    /// Rebuild the wardens' log from the servers, if their disks have gone back or are lost
+    Recover(recover::Args),
     /// Change the pool's key while it runs
     Key(key::Args),
     /// Mount a directory whose files live in the pool, until Ctrl-C
@@ -93,7 +105,7 @@ impl Command {
         if !matches!(self, Command::Doctor(_)) {
             parallel::allow_all_files();
         }
-        match self {
+        let outcome = match self {
             Command::Up(args) => up::run(args),
             Command::Init(args) => init::run(args),
             Command::Memnode(args) => memnode::run(args),
@@ -108,12 +120,14 @@ impl Command {
             Command::Evict(args) => evict::run(args),
             Command::Group(args) => group::run(args),
             Command::Server(args) => server::run(args),
+            Command::Recover(args) => recover::run(args),
             Command::Key(args) => key::run(args),
             Command::Scratch(args) => scratch::run(args),
             Command::Upgrade(args) => upgrade::run(args),
             Command::Completions(args) => reference::completions(args),
             Command::Manual(args) => reference::manual(args),
-        }
+        };
+        outcome.map_err(flags::explain_wait)
     }
 }
 

@@ -1,17 +1,14 @@
 //! `keelring-lab bench` itself: its report, its clean-up, and its checking of many machines' records.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
-use keelring::Client;
-use keelring::admin::{self, Format};
+use keelring::{Client, PAGE_SIZE};
 use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
 use keelring_lab::{Cluster, Workload};
-use keelring_protocol::layout::{HEADER_LEN, Header};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -432,7 +429,6 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
-    // A warden's map would expose the twin.
     let (fixture, spec) = (Fixture::new(""), Workload::parse(SMALL).unwrap().pool);
     let (cluster, geometry) = (Cluster::start(Path::new(LAB), &spec, 1).unwrap(), spec.geometry());
     let mut twin = Command::new(LAB);
@@ -446,23 +442,18 @@ fn a_double_hold_between_machines_is_caught() {
     twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(cluster.region(2));
     twin.stdout(Stdio::piped());
     let mut twin = Process::spawn(twin).unwrap();
-    let listening =
-        BufReader::new(twin.child().stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let mut pool = cluster.pool().clone();
-    pool.servers[1] = listening.rsplit(' ').next().unwrap().into();
-    // Server 0 must not hear of this format, or clients would refuse the real server 1 as replaced.
-    let mut apart = pool.clone();
-    apart.servers[0].clear();
-    admin::format(&apart, 1, &Format { geometry, shuffle: Some(9), force: true }).unwrap();
-    // That format has founded a pool of its own, so the twin gets the real pool's founding.
+    pool.servers[1] = twin.first_line().unwrap().rsplit(' ').next().unwrap().into();
+    // The map knows each format, so the twin must be an exact copy. A node would notice a copy of the file.
     run(async {
-        let session = async |server| pool.fabric(server).connect().await.unwrap();
-        let header = async |server| {
-            let read = work_list_of(|work| work.read(0, HEADER_LEN));
-            Header::decode(&session(server).await.post(read).await.unwrap().0).unwrap()
-        };
-        let forged = Header { founding: header(0).await.founding, ..header(1).await }.encode();
-        session(1).await.post(work_list_of(|work| work.write(0, &forged))).await.unwrap();
+        let original = cluster.pool().fabric(1).connect().await.unwrap();
+        let copy = pool.fabric(1).connect().await.unwrap();
+        for address in (0..geometry.metadata_len()).step_by(16 * PAGE_SIZE) {
+            [&original, &copy].iter().for_each(|it| it.ack(it.token()));
+            let read = work_list_of(|work| work.read(address, 16 * PAGE_SIZE));
+            let bytes = original.post(read).await.unwrap().0;
+            copy.post(work_list_of(|work| work.write(address, &bytes))).await.unwrap();
+        }
     });
     let twin_file = fixture.0.path().join("twin.toml");
     pool.save(&twin_file).unwrap();

@@ -27,11 +27,13 @@
 
 pub(crate) mod blocking;
 mod configuration;
+mod levels;
 pub(crate) mod warden;
 mod wardens;
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
+pub use keelring_protocol::council::WardenList;
 pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
@@ -47,14 +49,15 @@ pub use blocking::Observer;
 use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, add_server_in_rack, check_format, configuration, decided_settings,
-    drain_server, evict, format, remove_lost_server, remove_server, remove_stopped_server,
-    request_key_reload, set_limit, set_rack, set_team_limit, surroundings,
+    drain_server, evict, format, recover, remove_lost_server, remove_server, remove_stopped_server,
+    request_key_reload, run, set_limit, set_rack, set_team_limit, surroundings,
 };
+pub use levels::{Levels, levels, raise_level};
 #[doc(hidden)]
 pub use {
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},
     keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
-    wardens::{pleaded_seats, remove_wardens, wardens},
+    wardens::{pleaded_seats, stale_keys, wardens},
 };
 
 #[cfg(doc)]
@@ -132,19 +135,6 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
         }
         Ok(audit)
     })
-}
-
-/// Turns a pool of format 7 or 11 into this release's format, without the `lost` servers. The nodes must
-/// be of this release. If this is interrupted, the pool is refused until it is repeated.
-#[cfg(feature = "upgrade")]
-pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
-    configuration::run(pool, async |operator| operator.upgrade(lost).await)
-}
-
-/// The same, but keeps the moved parcels whose index cannot be read. Some of those may have been freed.
-#[cfg(feature = "upgrade")]
-pub fn upgrade_without_indexes(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
-    configuration::run(pool, async |operator| operator.upgrade_without_indexes(lost).await)
 }
 
 /// The groups that live, as the wardens have them.

@@ -1,13 +1,13 @@
-//! Looks at a pool's wardens, and removes dead ones.
+//! Looks at a pool's wardens.
 
+use keelring_protocol::council::Report;
 use keelring_protocol::council::pleas::PleadedSeat;
-use keelring_protocol::council::{self, NotRemoved, Report};
 
 use super::blocking::on_event_loop;
-use crate::runtime::council::{PoolReach, Wardens};
+use crate::runtime::council::Wardens;
 use crate::{ConnectError, Pool, Result};
 
-/// The address of each warden that the servers list, and what that warden says of itself.
+/// The address of each warden that the pool lists, and what that warden says of itself.
 pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).reports().await)
@@ -19,12 +19,9 @@ pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
     on_event_loop(async || Wardens::new(pool).pleaded_seats().await)
 }
 
-/// Tells the other wardens, through the servers, that those at these addresses are dead. `force`
-/// accepts addresses that the servers do not list, and does without a majority of the servers.
-pub fn remove_wardens(pool: &Pool, dead: &[String], force: bool) -> Result<Result<(), NotRemoved>> {
+/// The addresses of the clients that connected to a warden without its newest key, or with one that it has retired since.
+/// Those that run connect again within a second or two, with the keys that they have then.
+pub fn stale_keys(pool: &Pool) -> Result<std::collections::BTreeSet<std::net::IpAddr>> {
     pool.check()?;
-    let pool = pool.clone();
-    on_event_loop(async || {
-        council::remove(&PoolReach::new(move || pool.clone()), dead, force).await
-    })
+    on_event_loop(async || Wardens::new(pool).stale_keys().await)
 }

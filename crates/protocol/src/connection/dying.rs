@@ -18,12 +18,12 @@ pub(super) struct Dying {
 
 impl Dying {
     pub fn connect(self: &Rc<Self>) -> Connection {
-        let (pool, pool_id, founding, server, format_id, revision) = Default::default();
+        let (pool, pool_id, history, server, format_id, revision) = Default::default();
         let geometry = Geometry::new(1024);
         let header = Header {
             pool,
             pool_id,
-            founding,
+            history,
             server,
             format_id,
             revision,
@@ -38,6 +38,7 @@ impl Session for Dying {
     fn server_hello(&self) -> ServerHello {
         let (incarnation, doubted_stop, place, uptime, started_at, keep_alive) = Default::default();
         ServerHello {
+            level: keelring_verbs::Level::NEWEST,
             region_len: u64::MAX,
             incarnation,
             doubted_stop,

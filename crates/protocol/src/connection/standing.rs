@@ -11,21 +11,21 @@ use crate::base::timing::with_drift;
 use crate::layout::{CaughtUpWord, FORMAT_WORD, FormatWord, Header, SettingsWord};
 use crate::{Branch, Fault, Unusable};
 
-pub(crate) struct Standing {
+pub struct Standing {
     /// The [`Header::revision`] of the server's format.
     pub format_revision: u64,
     /// See [`Header::earlier_formats`].
     pub earlier_formats: Vec<u16>,
-    /// The [`Header::founding`] of the server's format.
-    pub founding: u64,
+    /// The [`Header::history`] of the server's format.
+    pub history: u64,
     format_word: Cell<FormatWord>,
     settings_word: Cell<SettingsWord>,
     /// Is notified when a READ finds that the settings word has changed.
     pub settings_changed: Notify,
+    /// The words with the required level and the level in use, as last read.
+    pub level_words: Cell<[u64; 2]>,
     /// The incarnation of the node that last caught up, as last read.
     pub caught_up: Cell<Option<u64>>,
-    /// Whether this session is an upgrade's, which alone may read a region under an upgrade's claim.
-    pub is_upgrader: Cell<bool>,
 }
 
 impl Standing {
@@ -33,12 +33,12 @@ impl Standing {
         Standing {
             format_revision: header.revision,
             earlier_formats: header.earlier_formats.into(),
-            founding: header.founding,
+            history: header.history,
             format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),
             settings_changed: Notify::default(),
+            level_words: Cell::default(),
             caught_up: Cell::new(None),
-            is_upgrader: Cell::new(false),
         }
     }
 }
@@ -51,9 +51,7 @@ impl Connection {
         settings_word: u64,
     ) -> Result<(), Unusable> {
         self.standing.format_word.set(FormatWord(format_word));
-        if !(self.standing.is_upgrader.get() && FormatWord(format_word).is_upgrade()) {
-            FormatWord(format_word).admits(self.layout.format_id)?;
-        }
+        FormatWord(format_word).admits(self.layout.format_id)?;
         let settings_word = SettingsWord::from_word(settings_word);
         if self.standing.settings_word.replace(settings_word) != settings_word {
             self.standing.settings_changed.notify();
@@ -106,7 +104,7 @@ impl Connection {
     }
 
     /// Whether any run of the node has caught up since the format. If none has, nobody has used the format.
-    pub(crate) fn was_ever_stamped(&self) -> bool {
+    pub fn was_ever_stamped(&self) -> bool {
         self.standing.caught_up.get().is_some_and(|word| CaughtUpWord(word) != CaughtUpWord::NEVER)
     }
 

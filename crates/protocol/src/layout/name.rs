@@ -16,9 +16,9 @@ pub struct Link {
 }
 
 impl Link {
-    /// The word that the slot has for as long as the part is sealed.
+    /// The slot for as long as the part is sealed. Its packed word may differ, by the [place](Stamp::group).
     pub fn sealed(self) -> Slot {
-        Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
+        Slot { state: SlotState::Full, stamp: Stamp::new(self.stamp) }
     }
 
     pub(super) fn encode(self, out: &mut Vec<u8>, is_wide: bool) {
@@ -49,7 +49,7 @@ impl Spot {
     pub(super) const LEN: usize = 12;
 
     /// Stands for a slot that is not known.
-    pub(crate) const NO_SLOT: u32 = u32::MAX;
+    pub const NO_SLOT: u32 = u32::MAX;
 
     /// A link under the format that has this id.
     pub fn new(format_id: u64, link: Link) -> Spot {
@@ -62,7 +62,7 @@ impl Spot {
     }
 
     /// The same spot in another slot.
-    pub(crate) fn at(self, slot: u32) -> Spot {
+    pub fn at(self, slot: u32) -> Spot {
         Spot { link: Link { slot, ..self.link }, ..self }
     }
 

@@ -20,7 +20,7 @@
 use std::ops::Range;
 
 use super::name::{Link, Name, Spot, read_server};
-use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Stamp, checksum, put_ids};
+use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Slot, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
 const ORIGIN_LEN: usize = 26;
@@ -48,17 +48,36 @@ const ABANDONED: u32 = 0x5a3c_96e1;
 const NAMED: u32 = 0xc369_2d87;
 
 impl Stamp {
-    /// The most groups that stamps can tell apart.
-    pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
+    /// The most places that stamps can tell apart. Two numbers stay unused, so that counting places overflows no `u16`.
+    pub(super) const PLACES_MAX: u32 = (4 << ENTRY_BITS) - 2;
 
     /// The stamp under which a table slot that has this stamp takes a part of a group.
     pub(crate) fn next_for_group(self, place: u16) -> Stamp {
-        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(place))
+        let low = u32::from(place) % (1 << ENTRY_BITS);
+        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | low, (place >> ENTRY_BITS) as u8)
     }
 
-    /// The place of the share that a table slot with this stamp was last claimed for.
+    /// The place of the share that a table slot with this stamp was last claimed for. The stamp must come from the
+    /// slot's word, and not from a link.
     pub fn group(self) -> u16 {
-        (self.0 % Stamp::GROUPS_MAX) as u16
+        u16::from(self.1) << ENTRY_BITS | (self.0 % (1 << ENTRY_BITS)) as u16
+    }
+}
+
+impl Slot {
+    /// Whether this slot of the table has a place's stamp, or may have had it before it was garbled.
+    pub fn may_be_in(self, place: u16) -> bool {
+        (self.stamp.group() ^ place).count_ones() <= self.is_garbled().into()
+    }
+}
+
+impl Link {
+    /// So many places are named in full by a link.
+    pub(crate) const PLACES: u32 = 1 << ENTRY_BITS;
+
+    /// The places that the part can be in.
+    pub(crate) fn places(self) -> impl Iterator<Item = u16> {
+        (0..4).map(move |high| Stamp(self.stamp, high).group())
     }
 }
 
@@ -219,7 +238,7 @@ pub struct Part {
     /// Their positions in the parcel, as a first position and a count.
     runs: Vec<(u32, u16)>,
     /// The [`sum`](Part::sum) of each page, or of none.
-    pub(crate) sums: Vec<u32>,
+    pub sums: Vec<u32>,
 }
 
 impl Part {
@@ -239,12 +258,12 @@ impl Part {
     pub const LINKS_MAX: usize = (Part::LEN - Head::LEN - Part::KEY_LEN_MAX) / (2 * LINK_LEN) * 2;
 
     /// A part that has nothing but links.
-    pub(crate) fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
+    pub fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
         Part { nonce, len, links: links.to_vec(), ..Part::default() }
     }
 
     /// What the first word of a root's body becomes when the root is abandoned.
-    pub(crate) fn abandoned(first_word: u64) -> u64 {
+    pub fn abandoned(first_word: u64) -> u64 {
         first_word ^ u64::from(ABANDONED)
     }
 
@@ -323,7 +342,7 @@ impl Part {
     }
 
     /// Adds the page at this position of the parcel without a checksum, and says whether there was room.
-    pub(crate) fn push(&mut self, position: u32, page: u32) -> bool {
+    pub fn push(&mut self, position: u32, page: u32) -> bool {
         self.push_with(position, page, None)
     }
 
@@ -356,7 +375,7 @@ impl Part {
     }
 
     /// Whether a whole page may have what was sealed in the page that has this index in [`pages`](Self::pages).
-    pub(crate) fn is_sound(&self, index: usize, page: &[u8]) -> bool {
+    pub fn is_sound(&self, index: usize, page: &[u8]) -> bool {
         self.sums.get(index).is_none_or(|&sum| {
             let position = self.placed_pages().nth(index).map_or(0, |it| u64::from(it.0));
             let len = self.len.saturating_sub(position * PAGE_SIZE as u64).min(PAGE_SIZE as u64);
@@ -373,7 +392,7 @@ impl Part {
 
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
-    pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
+    pub fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
         let mut body = part.encode();
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
         let sum = self.sum_of_part(slot, stamp, part, &body);
@@ -441,10 +460,10 @@ mod tests {
         for page in [4095, 4096, u32::MAX - 1] {
             let mut part = Part::new(1, 2, &[]);
             assert!(part.push(0, 5) && part.push(1, page) && part.push(2, 0));
-            let body = layout.encode_part(3, Stamp(9), &part);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body).is_some(), page < 4096);
-            let body = layout.encode_body(3, Stamp(9), &[5, page, 0]);
-            assert_eq!(layout.decode_body(3, Stamp(9), &body).is_some(), page < 4096);
+            let body = layout.encode_part(3, Stamp::new(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body).is_some(), page < 4096);
+            let body = layout.encode_body(3, Stamp::new(9), &[5, page, 0]);
+            assert_eq!(layout.decode_body(3, Stamp::new(9), &body).is_some(), page < 4096);
         }
     }
 
@@ -461,12 +480,12 @@ mod tests {
         let (own, twin) = (root.head().name(first), root.head().twin().unwrap());
         let [guest, mended] = [Part::as_guest, Part::as_twin].map(|it| it(&root, first, vec![]));
         for (part, names) in [(guest.unwrap(), (own, twin)), (mended.unwrap(), (twin, own))] {
-            let mut body = layout.encode_part(3, Stamp(9), &part);
+            let mut body = layout.encode_part(3, Stamp::new(9), &part);
             let head = Head::decode(&body[..Head::LEN]);
             assert_eq!((head.name(far), head.twin().unwrap()), names);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), Some(part));
             body[TWIN_WORD.start] ^= 1;
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), None);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), None);
         }
     }
 
@@ -485,14 +504,14 @@ mod tests {
             assert!(count > 80 || !links.is_empty());
             assert!(part.placed_pages().eq((0..count as u32).map(|at| (at * stride, 4095 - at))));
 
-            let body = layout.encode_part(3, Stamp(9), &part);
-            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
-            assert_eq!(layout.decode_part(4, Stamp(9), &body), None);
-            assert_eq!(layout.decode_part(3, Stamp(10), &body), None);
+            let body = layout.encode_part(3, Stamp::new(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp::new(9), &body), Some(part));
+            assert_eq!(layout.decode_part(4, Stamp::new(9), &body), None);
+            assert_eq!(layout.decode_part(3, Stamp::new(10), &body), None);
             for bit in 0..8 * body.len() {
                 let mut flipped = body.clone();
                 flipped[bit / 8] ^= 1 << (bit % 8);
-                assert_eq!(layout.decode_part(3, Stamp(9), &flipped), None);
+                assert_eq!(layout.decode_part(3, Stamp::new(9), &flipped), None);
             }
         }
     }

@@ -22,13 +22,8 @@ pub(super) const WORDS_LEN: usize = 16;
 pub struct GroupId(pub u64);
 
 impl GroupId {
-    pub(crate) const MASK: u64 = (1 << 48) - 1;
-
-    /// The id under which version 2 of the wardens' log freed single shares of a living group. A pool that was
-    /// upgraded meanwhile still has such a share. The ghost's ghost is the group.
-    pub(crate) fn ghost(self) -> GroupId {
-        GroupId(self.0 ^ Self::MASK)
-    }
+    #[doc(hidden)]
+    pub const MASK: u64 = (1 << 48) - 1;
 }
 
 /// The groups to which their names never lead again, and whether each has ended.
@@ -66,8 +61,6 @@ pub struct ShareWord {
     pub is_damaged: bool,
     refuses_singles: bool,
     takes_pairs: bool,
-    /// Bit 58 means nothing, but earlier wardens set it, so a CAS must expect it.
-    spare: bool,
     /// Rises with each change, so that a deposed leader's late CAS finds no word twice.
     life: u8,
     /// The group that has the place, or that had it last.
@@ -79,7 +72,7 @@ impl ShareWord {
     pub fn word(self) -> u64 {
         let flags = (self.state as u64) << 62 | u64::from(self.is_damaged) << 61;
         let kinds = u64::from(self.refuses_singles) << 60 | u64::from(self.takes_pairs) << 59;
-        let life = u64::from(self.spare) << 58 | u64::from(self.life) << 48;
+        let life = u64::from(self.life) << 48;
         flags | kinds | life | self.group.0 & GroupId::MASK
     }
 
@@ -91,7 +84,6 @@ impl ShareWord {
             is_damaged: word >> 61 & 1 == 1,
             refuses_singles: word >> 60 & 1 == 1,
             takes_pairs: word >> 59 & 1 == 1,
-            spare: word >> 58 & 1 == 1,
             life: (word >> 48) as u8,
             group: GroupId(word & GroupId::MASK),
         }
@@ -111,7 +103,7 @@ impl ShareWord {
     }
 
     /// The word of this place once it is the group's live share, and also takes parts with so many copies.
-    pub(crate) fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
+    pub fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
         let live = match self.is(group, GroupState::Live) {
             true => self,
             false => ShareWord { refuses_singles: true, ..self.becoming(group, GroupState::Live) },
@@ -123,12 +115,12 @@ impl ShareWord {
     }
 
     /// The same word, once a repair has discarded a part.
-    pub(crate) fn damaged(self) -> ShareWord {
+    pub fn damaged(self) -> ShareWord {
         ShareWord { is_damaged: true, ..self }
     }
 
     /// The next word of the place.
-    pub(crate) fn becoming(self, group: GroupId, state: GroupState) -> ShareWord {
+    pub fn becoming(self, group: GroupId, state: GroupState) -> ShareWord {
         ShareWord { state, life: self.life.wrapping_add(1), group, ..ShareWord::from_word(0) }
     }
 }
@@ -147,15 +139,13 @@ pub struct Label {
 }
 
 impl Label {
-    /// The bytes that a label has room for.
-    pub(crate) const LEN: usize = 272;
-
-    /// The bytes of those that it uses.
-    pub(crate) const USED_LEN: usize = 16 + 2 * NAME_LEN_MAX;
+    /// The bytes of a label.
+    pub(crate) const LEN: usize = 16 + 2 * NAME_LEN_MAX;
 }
 
 impl Layout {
-    pub(crate) fn encode_label(&self, group: GroupId, label: &Label) -> Vec<u8> {
+    #[doc(hidden)]
+    pub fn encode_label(&self, group: GroupId, label: &Label) -> Vec<u8> {
         let mut body = (label.keep.as_millis() as u32).to_le_bytes().to_vec();
         body.extend(label.born.to_le_bytes());
         put_name(&mut body, &label.name, NAME_LEN_MAX);
@@ -175,7 +165,7 @@ impl Layout {
 
 impl super::Layout {
     /// The address of a count of the seats that were taken by members of groups which had no other. Any value is safe.
-    pub const COMEBACKS: u64 = Self::CLOSE_WORD + 8;
+    pub const COMEBACKS: u64 = Self::MARK_WORD + 8;
 
     /// A member adds this to that word while it cannot tell restarted wardens who it is.
     pub const REMINDER: u64 = 1 << 32;
@@ -206,7 +196,7 @@ mod tests {
         let (layout, keep) = (Layout::new(Geometry::new(64), 7), Duration::from_secs(7 * 86_400));
         let label = Label { name: "shuffle".into(), owner: "red-1".into(), keep, born: 9 };
         let bytes = layout.encode_label(GroupId(2), &label);
-        assert_eq!(bytes.len(), Label::USED_LEN);
+        assert_eq!(bytes.len(), Label::LEN);
         assert_eq!(layout.decode_label(GroupId(2), &bytes), Some(label));
         assert_eq!(layout.decode_label(GroupId(3), &bytes), None);
     }

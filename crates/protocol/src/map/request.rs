@@ -14,8 +14,6 @@ pub enum Request {
     Read,
     /// Asks for a `Reply` with this change too.
     Commit(Box<Order>),
-    /// Asks for the bytes with which a format begins a server's roll.
-    Roll,
     /// Gets an `Attended`.
     Attend(Attendance),
     /// Opens a group's share of a server for parts with so many copies, and gets an `Entered`.
@@ -26,19 +24,44 @@ pub enum Request {
     Close(Closing),
     /// Gets the [`Troubles`].
     Troubles,
-    /// Gets the servers with which the leader has no session, or why an earlier release cannot say.
+    /// Gets the servers with which the leader has no session.
     Unreached,
+    /// Begins a pool with this [first](Map::first) map, unless there is one, and gets a `Reply`.
+    Create(Box<Map>),
+    /// Has the leader look at a server that was just formatted. The empty reply comes once it is marked, or after a while.
+    Greet(usize),
+    /// Rebuilds the log if that is needed, and gives up these servers. Gets the [`Troubles`] that remain, or a refusal.
+    Recover(Vec<usize>),
+    /// Hands over an upgraded pool, and gets an [`ImportReply`].
+    Import(ImportPiece),
+    /// Asks whether any leader has used a server's region.
+    HasMet(usize),
 }
 
 /// What the wardens' leader needs an operator for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
 pub struct Troubles {
     /// The servers for which its decisions wait, and the way out.
     pub wait: Option<String>,
     /// A lost server that may have had all of a group which the wardens have forgotten. New groups are partly lost meanwhile.
     pub forgotten_loss: Option<usize>,
+    /// The servers that know of decisions which the log lacks.
+    pub ahead: Vec<usize>,
 }
 
 /// The map, or why a command was refused.
-pub(crate) type Reply = Result<Map, String>;
+pub type Reply = Result<Map, String>;
+
+/// A piece of an encoded [`Import`](super::import::Import), which may be longer than a request.
+#[derive(Serialize, Deserialize)]
+pub struct ImportPiece {
+    /// The length and the checksum of the whole.
+    pub whole: (u64, u32),
+    /// Where in the whole this piece lies.
+    pub offset: u64,
+    /// The piece.
+    pub bytes: Vec<u8>,
+}
+
+/// The offset of the piece that the leader wants next, or `None` once its log has the pool, or a refusal.
+pub type ImportReply = Result<Option<u64>, String>;

@@ -12,17 +12,14 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use rustix::net::{RecvFlags, SendFlags, connect_unspec, recv, send, shutdown, sockopt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::{Line, Served, signed};
 use crate::event_loop::{Watched, with_tokio};
 use crate::handshake::Signer;
+use crate::handshake::dial::probe_when_idle;
 use crate::handshake::kept_socket::BareSocket;
 use crate::{ConnectError, planted};
-
-/// After so long without a packet, each end asks whether the other is still there. That also keeps a firewall's state.
-const IDLE_PROBE: Duration = Duration::from_secs(15);
 
 /// TCP repeats a lost packet less and less often, so a new connection gets through a cut that has healed sooner.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
@@ -52,12 +49,6 @@ fn canonical(ends: [SocketAddr; 2]) -> [SocketAddr; 2] {
     ends.map(|end| SocketAddr::new(end.ip().to_canonical(), end.port()))
 }
 
-fn probe_when_idle(stream: &TcpStream) -> io::Result<()> {
-    sockopt::set_socket_keepalive(stream, true)?;
-    sockopt::set_tcp_keepidle(stream, IDLE_PROBE)?;
-    Ok(sockopt::set_tcp_keepintvl(stream, IDLE_PROBE / 3)?)
-}
-
 impl Line {
     /// Makes a connection of that kind. This must be called inside an event loop.
     ///
@@ -68,7 +59,6 @@ impl Line {
         let opening = async {
             let (stream, signer) = self.connect().await?;
             let ends = canonical([stream.local_addr()?, stream.peer_addr()?]);
-            probe_when_idle(&stream)?;
             sockopt::set_tcp_user_timeout(&*stream, UNACKNOWLEDGED_MAX.as_millis() as u32)
                 .map_err(io::Error::from)?;
             let (has_failed, is_finished, waker) = Default::default();
@@ -145,17 +135,23 @@ impl Served {
 
     /// Waits for the client's next message, for any time.
     ///
+    /// If its key is retired, or `should_redial` says so, we close our half. A running client then connects again with the
+    /// keys that it has now. A paused one stays connected, and so stays known.
+    ///
     /// # Errors
     ///
     /// Fails as [`request`](Self::request) does.
-    pub async fn receive(&mut self) -> io::Result<Received> {
+    pub async fn receive(&mut self, should_redial: impl Fn() -> bool) -> io::Result<Received> {
         loop {
             let peeked = timeout(KEY_CHECK_PERIOD, self.stream.peek(&mut [0])).await;
             match peeked {
-                Ok(Ok(0)) => return Ok(Received::Fin),
+                Ok(Ok(0)) => return self.check_key().map(|()| Received::Fin),
                 Ok(Ok(_)) => return self.request().await.map(Received::Message),
                 Ok(Err(error)) => return Err(error),
-                Err(_) => self.check_key()?,
+                Err(_) if self.check_key().is_err() || should_redial() => {
+                    _ = shutdown(&self.stream, rustix::net::Shutdown::Write)
+                }
+                Err(_) => {}
             }
         }
     }

@@ -6,10 +6,13 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::admin::{Leader, Surroundings};
-use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
+use keelring_control::Leader;
+use keelring_protocol::admin::Surroundings;
+use keelring_protocol::council::{
+    Deposed, Leadership, Office, Replicated, Unanswered, WardenList, Wardens,
+};
 use keelring_protocol::layout::CaughtUpWord;
-use keelring_protocol::map::{self, Map, Order, State};
+use keelring_protocol::map::{self, Batch, Era, Map, State};
 use keelring_protocol::{Runtime, Server};
 use keelring_verbs::Pending;
 
@@ -60,7 +63,7 @@ fn with_facets(pool: &[Rc<World>], first: Rc<Process>) -> Vec<Rc<Process>> {
 struct Term {
     world: Rc<World>,
     number: u64,
-    era: u32,
+    era: Era,
     state: RefCell<State>,
 }
 
@@ -78,23 +81,33 @@ impl Leadership<State> for Term {
     }
 
     fn era(&self) -> u32 {
-        self.era
+        self.era.number
     }
 
-    fn roll(&self) -> Vec<u8> {
-        self.world.council.roll()
+    fn era_id(&self) -> u64 {
+        self.era.id
+    }
+
+    fn wardens(&self) -> WardenList {
+        self.era.wardens.clone()
     }
 
     fn state(&self) -> Ref<'_, State> {
         self.state.borrow()
     }
 
-    fn commit(&self, order: Order) -> Pending<'_, Result<Result<(), String>, Deposed>> {
+    fn commit(&self, batch: Batch) -> Pending<'_, Result<bool, Deposed>> {
         Box::pin(async move {
             self.reach_majority().await?;
-            let outcome = self.state.borrow_mut().apply(order.clone());
-            trace!(self.world, "wardens", "commit {:?}: {outcome:?}", order.command);
-            assert_eq!(self.world.council.state.borrow_mut().apply(order), outcome);
+            let outcome = self.state.borrow_mut().apply(batch.clone());
+            assert_eq!(self.world.council.state.borrow_mut().apply(batch), outcome);
+            trace!(
+                self.world,
+                "wardens",
+                "commit decision {}: {:?}",
+                self.state().index(),
+                self.state().map().revision()
+            );
             self.reach_majority().await.map(|()| outcome)
         })
     }
@@ -139,7 +152,7 @@ pub(crate) fn start(world: &World) {
         on_map: Box::new(|_| {}),
         warn: Box::new(move |text| trace!(first, "leader", "{text}")),
     };
-    let (era, state) = (council.era.get(), council.state.clone());
+    let (era, state) = (council.current_era(), council.state.clone());
     let leadership = Term { world: pool[0].clone(), number: term, era, state };
     let leader = Rc::new(Leader::new(Rc::new(leadership), around));
     let office = Rc::downgrade(&leader);
@@ -152,7 +165,7 @@ pub(crate) fn start(world: &World) {
     council.leaders.borrow_mut().push(Sitting { term, office, facets });
 }
 
-/// Starts the wardens, and waits until they know every server's format.
+/// Starts the wardens, and waits until their leader has met every server.
 pub(crate) async fn adopt(pool: &[Rc<World>]) {
     start(&pool[0]);
     pool[0].sleep(ms(1_500)).await;
@@ -214,6 +227,11 @@ pub(crate) fn restart_with(world: &Rc<World>, state: State, span: Duration) {
     world.council.era.update(|era| era + 1);
     world.parcels.borrow_mut().cold_start_at = Some(world.now() + span);
     stand_still(world, span + COLD_START_GRACE);
+}
+
+/// The wardens start again at once, on empty disks.
+pub(crate) fn wipe(world: &Rc<World>) {
+    restart_with(world, State::default(), Duration::ZERO);
 }
 
 fn stand_still(world: &World, span: Duration) {
@@ -321,9 +339,13 @@ impl Wardens for Line {
                 if let Some(answer) = self.send(request).await {
                     if world.rng.percent(20) {
                         let (line, again) = (Line(world.clone()), request.to_vec());
+                        let history = map(world).history;
                         world.spawn(async move {
                             line.0.sleep(line.0.rng.up_to(ms(3_000))).await;
-                            line.send(&again).await;
+                            // It waits in a warden's socket, and so never reaches the wardens of a later pool.
+                            if map(&line.0).history == history {
+                                line.send(&again).await;
+                            }
                         });
                     }
                     return Ok(answer);

@@ -18,7 +18,7 @@ use super::ParcelError;
 use super::vacancies::{Reach, find_empty_slots};
 use crate::connection::CasOp;
 use crate::layout::{
-    Extent, GroupId, GroupState, Layout, MOVES_MAX, Part, ShareWord, Slot, SlotState,
+    Extent, GroupId, GroupState, Layout, Link, MOVES_MAX, Part, ShareWord, Slot, SlotState,
 };
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
@@ -26,7 +26,7 @@ use crate::{Branch, Connection, Fault, HeldPage, planted};
 
 /// The most parts that one commit moves. Their pages must fit a record, and a sealer that dies
 /// must leave only a small share of the table quarantined.
-pub(crate) fn parts_per_commit(conn: &Connection) -> usize {
+pub fn parts_per_commit(conn: &Connection) -> usize {
     let geometry = conn.layout.geometry;
     let by_record = MOVES_MAX * geometry.batch as usize / Part::PAGES_MAX;
     let by_record = by_record.min(conn.pages_allowed() / Part::PAGES_MAX);
@@ -35,7 +35,7 @@ pub(crate) fn parts_per_commit(conn: &Connection) -> usize {
 
 /// Seal 1 and 2. A crash after a claim leaves a slot that holds no page, and is quarantined
 /// with our seat. Gives the slots for the first so many parts. If there are any, [`seal`] comes next.
-pub(crate) async fn claim_for_parts(
+pub async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -95,7 +95,7 @@ pub(crate) async fn claim_for_parts(
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
-pub(crate) async fn seal(
+pub async fn seal(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -132,11 +132,19 @@ pub(crate) async fn seal(
 ///
 /// A crash before the commit leaves tagged slots, which the next free makes FULL again once our
 /// generation is closed. A crash after it leaves the pages in our ledger.
-pub(crate) async fn free(
+pub async fn free(
     seat: &mut Seat,
     conn: &Connection,
     parts: &[SlotRef],
 ) -> Result<Vec<Result<bool, ParcelError>>, Fault> {
+    let mut parts = parts.to_vec();
+    // A claim expects the exact word, and a link lacks the highest bits of its place.
+    if conn.groups_used() > Link::PLACES && !planted!("free-trusts-a-links-place") {
+        let found = seat.keep_during(conn, conn.reread_slots("free.claim", &parts)).await?;
+        for (at, now) in parts.iter_mut().zip(found) {
+            *at = if now == *at { now } else { *at };
+        }
+    }
     let Some(tag) = seat.prepare_to_claim(conn).await? else {
         return Ok(vec![Ok(false); parts.len()]);
     };
@@ -174,22 +182,26 @@ pub(crate) async fn free(
         let part = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?;
         let mut pages = part.pages.clone();
         pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
-        let in_page = annexed.map(|((page, _), _)| layout.page(page));
-        Some((pages, in_page.unwrap_or_else(|| layout.part(parts[index].slot)), part))
+        Some((pages, annexed.map(|((page, _), _)| (page, part))))
     };
 
     // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.
     let mut work = WorkList::labelled("free.commit");
     let (mut outcomes, mut contenders) = (Vec::new(), Vec::new());
     for (index, (claim, found)) in claims.into_iter().zip(found).enumerate() {
+        let has_won = replies.word(found) == parts[index].word.word();
         let (found, stamp) = (Slot::from_word(replies.word(found)), claim.word.stamp);
-        outcomes.push(if found.stamp != stamp || found.state == SlotState::Empty {
+        outcomes.push(if found.is_garbled() {
+            Some(Err(ParcelError::Corrupt { server: conn.server }))
+        } else if found.stamp != stamp || found.state == SlotState::Empty {
             Some(Ok(true))
-        } else if found.state != SlotState::Full {
+        } else if !has_won {
             contenders.push(SlotRef { word: found, ..claim });
             Some(Ok(false))
-        } else if let Some((pages, address, part)) = pages_of(index) {
-            seat.deface_after_commit(layout, claim, address, &part);
+        } else if let Some((pages, in_page)) = pages_of(index) {
+            if let Some((page, part)) = in_page {
+                seat.deface_after_commit(layout, claim, page, &part);
+            }
             work.faa(layout.group_pages(stamp.group()), (pages.len() as u64).wrapping_neg());
             seat.claims().taking.push((claim, pages));
             None

@@ -32,6 +32,7 @@ impl Session for Distant {
         let (incarnation, doubted_stop, place, lifetime, uptime, started_at) = Default::default();
         let (region_len, keep_alive) = (u64::MAX, true);
         ServerHello {
+            level: keelring_verbs::Level::NEWEST,
             region_len,
             incarnation,
             doubted_stop,
@@ -106,11 +107,11 @@ impl Runtime for Distant {
 
 /// A session whose client has seat 0.
 fn connect(round_trip: Duration) -> (Rc<Distant>, Connection) {
-    let (pool, pool_id, founding, server, revision, earlier_formats) = Default::default();
+    let (pool, pool_id, history, server, revision, earlier_formats) = Default::default();
     let header = Header {
         pool,
         pool_id,
-        founding,
+        history,
         server,
         revision,
         earlier_formats,

@@ -14,14 +14,16 @@ use crate::planted;
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
-    singles: BTreeSet<usize>,
-    pub(crate) pairs: BTreeSet<usize>,
+    /// The servers on which it may have parts with one copy.
+    pub singles: BTreeSet<usize>,
+    #[doc(hidden)]
+    pub pairs: BTreeSet<usize>,
     /// The silent servers whose copies of pairs have all been replaced.
-    pub(crate) covered: BTreeSet<usize>,
+    pub covered: BTreeSet<usize>,
     /// The lost servers of which that is not known yet.
-    lost: BTreeSet<usize>,
+    pub lost: BTreeSet<usize>,
     /// Whether a rack has been declared since the pairs were last checked.
-    pub(super) may_share_racks: bool,
+    pub may_share_racks: bool,
 }
 
 impl Exposure {
@@ -39,7 +41,7 @@ impl Exposure {
     }
 
     /// Whether each pair has both its copies on servers that answer.
-    pub(crate) fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
+    pub fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
         self.lost.is_empty() && self.pairs.difference(&self.covered).all(|&at| answers(at))
     }
 
@@ -67,7 +69,7 @@ impl Exposure {
     }
 
     /// Whether [`mend`](Self::mend) would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
-    pub(crate) fn could_be_mended(
+    pub fn could_be_mended(
         &self,
         surveyed: &BTreeSet<usize>,
         silent: &BTreeSet<usize>,

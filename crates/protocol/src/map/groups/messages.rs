@@ -22,10 +22,8 @@ pub struct Attendance {
     pub stay: Stay,
     /// The name and the keep time of each group that it joins, or makes.
     pub joins: Vec<(String, Duration)>,
-    /// The servers on which it has seats. Only version 2 of the log read this, so it is empty.
-    pub homes: Vec<usize>,
-    /// Those of them on which it has just renewed. That is empty too.
-    pub renews: Vec<usize>,
+    /// The lease that it has chosen, or zero.
+    pub lease: Duration,
 }
 
 /// In which groups a client stays.
@@ -39,11 +37,12 @@ pub enum Stay {
 
 /// The leader's reply to an [`Attendance`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Attended {
+pub struct Attended {
     /// The group for each join, and its [`Label::born`]. It is `None` if that has ended already, or if the wardens are full.
     pub joined: Vec<Option<(GroupId, u64)>>,
-    /// The pool's founding, within which those births count.
-    pub founding: u64,
+    /// The id of the pool's history, within which those births count.
+    pub history: u64,
+    #[doc(hidden)]
     pub is_full: bool,
     /// Those of [`Stay::Only`] that have ended.
     pub ended: Vec<GroupId>,
@@ -54,7 +53,7 @@ pub(crate) struct Attended {
 }
 
 /// Ids are random, so two sets of them hardly ever have the same sum.
-pub(crate) fn digest<'a>(groups: impl IntoIterator<Item = &'a GroupId>) -> u64 {
+pub fn digest<'a>(groups: impl IntoIterator<Item = &'a GroupId>) -> u64 {
     groups.into_iter().fold(0, |sum, group| sum.wrapping_add(group.0))
 }
 
@@ -84,8 +83,11 @@ impl Share {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Entered {
+#[doc(hidden)]
+pub enum Entered {
+    #[doc(hidden)]
     Open(Share),
+    #[doc(hidden)]
     Ended,
     /// Every place of the server is taken.
     Full,
@@ -95,7 +97,6 @@ pub(crate) enum Entered {
 
 /// A living group, as the wardens have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
 pub struct GroupRecord {
     /// Tells the group from others of its name.
     pub id: GroupId,
@@ -120,16 +121,21 @@ pub struct GroupRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Records {
+#[doc(hidden)]
+pub struct Records {
+    #[doc(hidden)]
     pub groups: Vec<GroupRecord>,
     /// The servers that may have shares which the wardens have forgotten.
     pub unsurveyed: Vec<usize>,
+    #[doc(hidden)]
     pub shelves: Shelves,
 }
 
 /// The group has ended. Its pages are back unless a server is named here.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Closed {
+pub struct Closed {
+    #[doc(hidden)]
     pub working: Vec<usize>,
+    #[doc(hidden)]
     pub silent: Vec<usize>,
 }

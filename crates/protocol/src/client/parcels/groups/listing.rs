@@ -68,7 +68,7 @@ impl Groups {
         if !planted!("list-trusts-its-own-shelves") {
             lookup.shelves = shelves.into();
         }
-        self.sessions.expect_no_dispute().await?;
+
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
         let mut indexes = lookup.shelves.values().map(|it| &it.index).filter(|it| !it.is_empty());
@@ -178,8 +178,8 @@ impl Groups {
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {
-        let &Member { id: group, born, founding, .. } = member;
-        let closing = Closing { group, name: member.name.clone(), born, founding };
+        let &Member { id: group, born, history, .. } = member;
+        let closing = Closing { group, name: member.name.clone(), born, history };
         let (request, mut waited) = (Request::Close(closing), self.sessions.silence());
         let mut late = None;
         loop {
@@ -190,7 +190,7 @@ impl Groups {
             })?;
             member.has_ended.set(true);
             if silent.is_empty() && working.is_empty() {
-                return self.sessions.expect_no_dispute().await;
+                return Ok(());
             } else if silent.is_empty() {
                 late = Some(Failure::TimedOut);
                 continue;
@@ -239,6 +239,7 @@ async fn list_roots(
     }
     let mut slots = conn.read_table(steps::PARCEL_READ).await?;
     let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
+    let has_garbled = slots.iter().any(|at| at.word.is_garbled() && at.word.may_be_in(share.place));
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == share.place);
     let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
     for slots in slots.chunks(READS_MAX) {
@@ -262,7 +263,8 @@ async fn list_roots(
     }
     // A part that fails its checksum while its slot stays sealed is damaged, and may be a root.
     let again = conn.reread_slots(steps::PARCEL_READ, &unreadable).await?;
-    let is_corrupt = again.iter().zip(&unreadable).any(|(now, before)| now == before);
+    let is_corrupt =
+        has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
     // Had the group ended meanwhile, these might be the parcels of the place's next group.
     let word = read_place(conn, share.place).await?.word;
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });

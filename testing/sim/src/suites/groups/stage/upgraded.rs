@@ -5,11 +5,13 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 
 use keelring_protocol::admin::Operator;
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::map::groups::INDEXES;
+use keelring_upgrade::{Options, upgraded_geometry};
 
 use super::Stage;
-use crate::actors::{fleet, operator};
+use crate::actors::{operator, wardens};
 use crate::base::executor::{Time, ms};
 use crate::machines::node::word;
 use crate::suites::groups::oracle::{Event, Parcel};
@@ -27,7 +29,7 @@ static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
 });
 
 pub(super) fn geometry() -> Geometry {
-    Geometry::new(4096).with_seats(32).with_batch(64)
+    upgraded_geometry(Geometry { seats: 32, ..Geometry::new(4096).with_batch(64) }, false)
 }
 
 /// Gives the nodes the old regions, and upgrades them. The first run of that is killed at any point.
@@ -41,7 +43,18 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     // Server 4 has left that pool.
     pool[4].is_removed.set(true);
     switch_off(&pool[4]);
-    let start = || operator::start(pool, async |it: &Operator| it.upgrade(&[]).await);
+    pool[0].council.state.take();
+    wardens::start(&pool[0]);
+    let start = || {
+        let options = Options {
+            wardens: pool[0].council.list.borrow().clone(),
+            lease: Some(LEASE),
+            ..Options::default()
+        };
+        operator::start(pool, async move |it: &Operator| {
+            keelring_upgrade::upgrade(it, &options, async || Vec::new()).await
+        })
+    };
     let first = start();
     pool[0].sleep(pool[0].rng.up_to(ms(10))).await;
     if first.kill().is_none() {
@@ -51,7 +64,6 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     if let Err(error) = start().outcome().await {
         pool[0].fail("stuck", format!("an upgrade gives {error:?}"));
     }
-    pool[..4].iter().for_each(|world| fleet::enrol(world));
 }
 
 impl Stage {
