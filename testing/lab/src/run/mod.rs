@@ -137,8 +137,10 @@ fn set_up(cluster: &mut Cluster, fleet: &mut Fleet, spec: &PoolSpec) -> Result<(
             None => drop(fleet.spawn(Role::Warden(number))?),
         }
     }
-    if !spec.redis {
-        cluster.format_all()?;
+    match spec.wardens {
+        _ if spec.redis => {}
+        0 => cluster.format_and_stop_wardens()?,
+        _ => cluster.format_all()?,
     }
     // We may not speak another build's protocol.
     if spec.wardens > 0 && !spec.redis && spec.program.is_none() {

@@ -43,7 +43,7 @@ const TIGHT: f64 = 0.06;
 const AMPLE: f64 = 0.1;
 
 /// Below this share, the pool's few batches are only passing. A client that still gets pages does not chase them.
-const EXHAUSTED: f64 = 0.0005;
+const EXHAUSTED: f64 = 0.002;
 
 /// A growing client opens servers that have little to spare until it has this share of the pool's.
 const SHARE_FOR_GROWTH: f64 = 0.25;
@@ -188,7 +188,7 @@ impl Search {
         } else if at_hand.is_some_and(|it| it < LOW) {
             let gap_if_short = if at_hand > Some(0.0) { LOOK } else { LATE_MAX };
             findings.board_gap = Some(if is_short { gap_if_short } else { RENEWAL - LATE_MAX });
-            if is_short || !findings.is_pool_tight || planted!("tight-pool-is-searched") {
+            if is_short || !findings.is_pool_tight {
                 self.provide(scope);
             }
         } else {

@@ -83,7 +83,7 @@ pub(crate) struct Outlook {
     pub is_hungry: bool,
     /// Whether further servers would be of use, since the lenders have too little for the client's needs or its growth.
     pub is_short: bool,
-    /// Whether workers return less than half of what they ask for, or are refused a tenth of it.
+    /// Whether workers return less than half of what they ask for.
     pub is_growing: bool,
     /// Whether the lenders can still spare some pages, so that others can be found before workers go without.
     pub has_spare: bool,
@@ -126,7 +126,6 @@ pub(crate) struct Planner {
     demand: Rate,
     /// The same over a much shorter time.
     surge: Rate,
-    served: Rate,
     returns: Rate,
     turnover: Turnover,
     /// The pages that workers had ever asked for when a review last found them asking, and that time.
@@ -165,7 +164,6 @@ impl Planner {
             policy,
             team_room: None,
             is_pool_tight: false,
-            served: Rate::default(),
             returns: Rate::default(),
             phase,
             random: fastrand::Rng::with_seed(seed),
@@ -242,7 +240,6 @@ impl Planner {
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
         self.surge.observe_over(SURGE_MEMORY, now, demand.asked);
-        self.served.observe(now, demand.served);
         self.returns.observe(now, demand.returned);
         self.turnover.observe(now, [demand.served, demand.returned]);
         if demand.largest >= self.largest.pages || now >= self.largest.until {
@@ -305,9 +302,7 @@ impl Planner {
         outlook.is_hungry =
             self.is_hungry(&review) && (now >= demand.takes_from || demand.waiting > 0);
         outlook.is_short = self.lacks_pages(&review) || self.outgrows_lenders(&review);
-        let [asked, served, returned] =
-            [self.demand, self.served, self.returns].map(|it| it.per_second());
-        outlook.is_growing = returned < asked / 2.0 || served < asked * 0.9;
+        outlook.is_growing = 2.0 * self.returns.per_second() < self.demand.per_second();
         outlook.has_spare = window.spare > 0;
         outlook.deferral = self.deferral;
         outlook.next_reserve = self.next_reserve(&review);

@@ -103,3 +103,18 @@ fn a_tight_pool_is_drained_further_unless_a_far_client_waits() {
     client.see(0, |ring| ring.waiting.has_far_rival = true);
     assert_eq!(client.window().spare, 0);
 }
+
+#[test]
+fn a_debt_falls_due_although_reuse_keeps_the_outbox_young() {
+    let mut client = Client::hungry(0);
+    client.see_list(0, 0, 1, Some(0));
+    let has_given = (0..24).any(|_| {
+        client.after(ms(20)).reserve(0);
+        client.stock(0).outbox += 2;
+        client.demand.waiting = 0;
+        client.demand.refused = 1;
+        client.review_afresh();
+        client.source(0).work.gives
+    });
+    assert!(has_given);
+}
