@@ -131,12 +131,13 @@ impl PoolSpec {
         }
     }
 
-    /// Regions that would take over a quarter of this machine's memory are not pinned.
+    /// On the stand-in, regions that would take over a quarter of this machine's memory are not pinned.
     pub(crate) fn transport(&self) -> Transport {
         let Some(mut device) = self.rdma.clone() else { return Transport::Tcp };
         let machine = rustix::system::sysinfo();
         let memory = machine.totalram * u64::from(machine.mem_unit);
-        device.on_demand |= self.servers as u64 * self.geometry().region_len() > memory / 4;
+        device.on_demand |= std::env::var_os("STAND_IN_DIRECTORY").is_some()
+            && self.servers as u64 * self.geometry().region_len() > memory / 4;
         Transport::Rdma(device)
     }
 
@@ -207,6 +208,15 @@ pub enum Interface {
     C,
     /// An allocator that does nothing and has no servers. It shows what the machine itself misses.
     Nothing,
+    /// The same with one shared count of the pages that are held. It refuses only what the pool lacks.
+    Perfect,
+}
+
+impl Interface {
+    /// Whether its pages exist, on servers.
+    pub(crate) fn is_real(self) -> bool {
+        matches!(self, Interface::Rust | Interface::C)
+    }
 }
 
 /// The first few clients each get a few cores, which their threads keep full.
