@@ -1,6 +1,6 @@
 # 792. A warden's return waits for no silent server
 
-**Status:** adopted, in [`roll.rs`](../crates/protocol/src/council/roll.rs).
+**Status:** adopted, in `roll.rs`.
 
 ## The problem
 

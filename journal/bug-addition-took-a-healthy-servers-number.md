@@ -6,7 +6,7 @@
 
 **The fix.** An addition skips a number for which the pool file has another address, if the founding has never heard of that number. The file keeps such an entry, and keeps it marked as added.
 
-**The test.** `add_beside_an_unheard_of_server` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `addition-takes-an-unheard-of-number`.
+**The test.** `add_beside_an_unheard_of_server` in [`halfway.rs`](../testing/sim/src/suites/histories/halfway.rs), with the planted bug `addition-takes-an-unheard-of-number`.
 
 **The cost.** None was found.
 

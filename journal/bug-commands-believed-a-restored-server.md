@@ -8,6 +8,6 @@
 
 **The fix.** Whenever a command reads the pool's settings, it reads the marks too, and then compares each server with them. A server that is behind is poisoned, so its removal needs `--force` and counts as a loss.
 
-**The test.** `remove_a_restored_server` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `commands-read-no-age-marks`.
+**The test.** `remove_a_restored_server` in [`halfway.rs`](../testing/sim/src/suites/histories/halfway.rs), with the planted bug `commands-read-no-age-marks`.
 
 **The cost.** Such a read opens one more session with each server that has marks.

@@ -16,7 +16,7 @@ with an older pool file wrote a page on a removed server, was told that the writ
 - A change is refused if only nodes that have not caught up answer, and another server is silent. `keelring server confirm` overrides that.
 - A limit is confirmed only when half of the servers have stored it. After the error it may be in force all the same, and the command can be repeated.
 
-**The tests.** The four scripts of `MINORITIES` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs) show one case each, and each has a planted bug.
+**The tests.** The four scripts of `MINORITIES` in [`foundings.rs`](../testing/sim/src/suites/histories.rs) show one case each, and each has a planted bug.
 Two older tests expected the old behaviour. `set_limits_together` still demands that a limit on one server of three lasts, but now also that it is not confirmed.
 `settings_outlive_a_killed_writer…` now expects the refusal by a lone restarted node, and confirms that node before it goes on as before.
 

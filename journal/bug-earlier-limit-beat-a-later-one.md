@@ -6,7 +6,7 @@
 
 **The fix.** A limit is confirmed only when more than half of the servers have it. In a pool of two, [that is a fix of its own](bug-one-copy-was-confirmed.md).
 
-**The tests.** `format_beside_a_paused_majority` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs), and `lose_the_majority_after_the_read` with the planted bugs `limit-on-half-of-the-servers` and `reservation-on-a-minority`.
+**The tests.** `format_beside_a_paused_majority` in [`foundings.rs`](../testing/sim/src/suites/histories.rs), and `lose_the_majority_after_the_read` with the planted bugs `limit-on-half-of-the-servers` and `reservation-on-a-minority`.
 
 **The cost.** In a pool of four, `keelring limit` fails while two servers are silent. The limit may be in force all the same.
 

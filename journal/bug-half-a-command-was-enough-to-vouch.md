@@ -10,6 +10,6 @@
 **The fix.** A region that replaces another counts as caught up only after the other servers have its record. A client or a warden that catches a node up first gives that record to the servers that it asks.
 A number that is reserved for an addition counts as a silent server when a majority is counted. Every member has that reservation before the new server exists.
 
-**The tests.** `use_an_untold_format` and `miss_the_end_of_an_addition` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with five planted bugs.
+**The tests.** `use_an_untold_format` and `miss_the_end_of_an_addition` in [`halfway.rs`](../testing/sim/src/suites/histories/halfway.rs), with five planted bugs.
 
 **The cost.** Such a format opens one more session. After an addition that was abandoned, a restarted node may need one more witness, until that addition is finished. An answer from all servers is still enough.

@@ -17,7 +17,7 @@ In the third case, a seat counted as proof for every answer of that node. In the
 - The third case has [a fix of its own](bug-stale-node-answers-for-parcels.md).
 - A removal that hears from no server says so.
 
-**The tests.** The eight scripts of `ABSENCES` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs). Six show a wrong answer without the fix, through five planted bugs, and one repeats the third case. The eighth shows that a pool of four gets a restarted and a rebooted server back while one server is paused.
+**The tests.** The eight scripts of `ABSENCES` in [`foundings.rs`](../testing/sim/src/suites/histories.rs). Six show a wrong answer without the fix, through five planted bugs, and one repeats the third case. The eighth shows that a pool of four gets a restarted and a rebooted server back while one server is paused.
 
 **The cost.** The format and the wire are unchanged, and a pool of two waits no more often than before.
 

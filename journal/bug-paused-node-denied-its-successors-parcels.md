@@ -12,7 +12,7 @@
 
 An earlier attempt asked another server before every `Gone`. With one of two servers down, a freed parcel of the healthy server then gave `Busy`, which breaks promise 5.
 
-**The tests.** The four scripts of [`successors.rs`](../testing/sim/src/suites/foundings/successors.rs), each with a planted bug. The last demands `Gone` for earlier formats while all other servers are paused.
+**The tests.** The four scripts of [`successors.rs`](../testing/sim/src/suites/histories/successors.rs), each with a planted bug. The last demands `Gone` for earlier formats while all other servers are paused.
 
 **The cost.** References have a new encoding, with six bytes for the length, and are still 32 bytes long. A missing linked part costs two more round trips.
 A reference from before the pool was founded again gives `Busy` while too few servers answer, and so do the other reads of its batch that need the same server.

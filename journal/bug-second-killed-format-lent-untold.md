@@ -8,6 +8,6 @@
 
 **The fix.** A format now holds its server back unless that server was lending and had caught up. Only then have the others certainly heard of its region.
 
-**The test.** `use_an_untold_format` with two formats, in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `second-format-lends-untold`.
+**The test.** `use_an_untold_format` with two formats, in [`halfway.rs`](../testing/sim/src/suites/histories/halfway.rs), with the planted bug `second-format-lends-untold`.
 
 **The cost.** Such a format opens one more session.

@@ -6,7 +6,7 @@
 
 **The fix.** A drain is called off only if no server is silent, both before and after the change. `server add --force` overrides that. Otherwise a pool whose only lending server is dead could never lend again.
 
-**The test.** `undrain_beside_a_hidden_removal` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `undrain-beside-a-silent-server`.
+**The test.** `undrain_beside_a_hidden_removal` in [`halfway.rs`](../testing/sim/src/suites/histories/halfway.rs), with the planted bug `undrain-beside-a-silent-server`.
 
 **The cost.** Calling a drain off in an outage needs `--force`.
 
