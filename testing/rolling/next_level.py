@@ -33,11 +33,11 @@ EDITS = [
         "    if signer.level().0 >= 14 { assert_eq!(receive::<8>(stream).await?, [14; 8]); }\n"
         "    let verdict: [u8; 80]",
     ),
-    ("protocol/src/map/state.rs", "    has_guessed: Row<bool>,", "    has_guessed: Row<bool>, commands: Row<u64>,"),
-    ("protocol/src/map/state.rs", "&mut dyn Rows; 10]", "&mut dyn Rows; 11]"),
-    ("protocol/src/map/state.rs", "&mut self.has_guessed,", "&mut self.has_guessed, &mut self.commands,"),
+    ("control/src/state/mod.rs", "    has_guessed: Row<bool>,", "    has_guessed: Row<bool>, commands: Row<u64>,"),
+    ("control/src/state/mod.rs", "&mut dyn Rows; 10]", "&mut dyn Rows; 11]"),
+    ("control/src/state/mod.rs", "&mut self.has_guessed,", "&mut self.has_guessed, &mut self.commands,"),
     (
-        "protocol/src/map/state.rs",
+        "control/src/state/mod.rs",
         "let outcome = self.obey(command);",
         "let outcome = self.obey(command); if self.map.level().0 >= 14 { *self.commands += 1; }",
     ),

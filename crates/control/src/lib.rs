@@ -9,5 +9,6 @@
 pub mod guests;
 mod leader;
 mod revive;
+pub mod state;
 
 pub use leader::Leader;

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use keelring_control::state::groups::{Exposure, ImportedGroup, ImportedGroups};
+use keelring_control::state::import::Import;
 use keelring_protocol::base::timing::DEFAULT_LEASE;
 use keelring_protocol::council::WardenList;
 use keelring_protocol::layout::{
     self, ClientId, Copies, Frame, Geometry, GroupId, GroupState, Header, Label, ServerState,
     ShareWord, Slot, SlotState, Stamp,
 };
-use keelring_protocol::map::groups::{Exposure, ImportedGroup, ImportedGroups};
-use keelring_protocol::map::import::{Import, ImportedMap, ImportedServer};
+use keelring_protocol::map::import::{ImportedMap, ImportedServer};
 use keelring_protocol::map::{FormatRecord, Limit, Map, RegionRun, Revision};
 use keelring_protocol::planted;
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keelring_control::state::import::OTHER_RELEASE;
 use keelring_protocol::admin::{ChangeError, Operator};
 use keelring_protocol::council::{Reach, Request, WardenList, decode, encode, within};
-use keelring_protocol::map::import::OTHER_RELEASE;
 use keelring_protocol::{map, planted};
 use serde::de::DeserializeOwned;
 

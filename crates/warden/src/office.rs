@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring_control::Leader;
+use keelring_control::state::State;
 use keelring_protocol::council::{Leadership, Office};
-use keelring_protocol::map::State;
 
 /// This is called inside the event loop of Raft's thread, whenever the warden begins to lead.
 pub fn open(

@@ -10,13 +10,14 @@
 //! A server is *ahead* if it has a mark, a map or a format that the log lacks. The leader does nothing on such a
 //! server, whenever it turns up. `testing/models/rebuild.pml` checks these rules.
 
+use crate::state::Era;
+use crate::state::groups::Groups;
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::{PAUSE, RENEWAL};
 use keelring_protocol::council::{Deposed, Replicated};
 use keelring_protocol::layout::{Layout, ServerState};
-use keelring_protocol::map::groups::Groups;
-use keelring_protocol::map::{self, Era, FormatRecord, Map, Troubles};
+use keelring_protocol::map::{self, FormatRecord, Map, Troubles};
 use keelring_protocol::{Connection, Fault, Server, Unusable, planted};
 
 use super::Leader;

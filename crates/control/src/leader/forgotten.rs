@@ -6,8 +6,9 @@
 //! of leader keeps it, and later groups expire as usual.
 
 use super::Leader;
+use crate::state::groups::{Groups, PLACEHOLDERS};
 use keelring_protocol::council::Deposed;
-use keelring_protocol::map::groups::{Attendance, Change, Groups, PLACEHOLDERS, Stay};
+use keelring_protocol::map::groups::{Attendance, Change, Stay};
 use keelring_protocol::{Instant, planted};
 
 /// The most groups of one placeholder, which must fit an entry of the log.

@@ -9,13 +9,13 @@ use keelring_verbs::WorkList;
 use super::Leader;
 use super::presence::PERIOD;
 use super::shares::Post;
+use crate::state::groups::{Group, Groups};
 use keelring_protocol::base::timing::{PAUSE, RECONNECT, TICK};
 use keelring_protocol::client::parcels::{read_place, write_label};
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, GroupId, GroupState};
 use keelring_protocol::map::groups::{
-    Attendance, Attended, Change, Entered, GROUPS_MAX, Group, GroupRecord, Groups, Records, Share,
-    Stay, digest,
+    Attendance, Attended, Change, Entered, GROUPS_MAX, GroupRecord, Records, Share, Stay, digest,
 };
 use keelring_protocol::map::{Command, Order};
 use keelring_protocol::{Branch, Connection, Event, Fault, planted};

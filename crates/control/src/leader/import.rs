@@ -1,8 +1,8 @@
 //! Taking over a pool that `keelring upgrade` has converted. Its servers are still claimed, so this needs no mark.
 
+use crate::state::import::{Import, OTHER_RELEASE};
 use keelring_protocol::council::{Deposed, decode};
 use keelring_protocol::layout::checksum;
-use keelring_protocol::map::import::{Import, OTHER_RELEASE};
 use keelring_protocol::map::{ImportPiece, ImportReply};
 
 use super::Leader;

@@ -8,9 +8,9 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
+use crate::state::State;
 use keelring_protocol::base::notify::Notify;
 use keelring_protocol::council::{Deposed, Leadership};
-use keelring_protocol::map::State;
 
 pub(super) struct Log {
     draft: RefCell<State>,

@@ -30,6 +30,7 @@ use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::Pending;
 
+use crate::state::State;
 use keelring_protocol::admin::{Operator, Surroundings};
 use keelring_protocol::base::notify::Notify;
 use keelring_protocol::base::timing::TICK;
@@ -38,7 +39,7 @@ use keelring_protocol::council::{
     Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within,
 };
 use keelring_protocol::layout::{ClientId, GroupId};
-use keelring_protocol::map::{Command, Map, Order, Reply, Request, Revision, State};
+use keelring_protocol::map::{Command, Map, Order, Reply, Request, Revision};
 use keelring_protocol::{Instant, planted};
 use log::Log;
 use presence::Presence;

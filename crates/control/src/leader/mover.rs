@@ -37,12 +37,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 
 use super::Leader;
+use crate::state::groups::Group;
 use indexes::Indexes;
 use keelring_protocol::base::timing::RENEWAL;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{GroupId, ServerState, Shelf};
 use keelring_protocol::map::Command;
-use keelring_protocol::map::groups::{Change, Group, INDEXES};
+use keelring_protocol::map::groups::{Change, INDEXES};
 use keelring_protocol::{Instant, planted};
 use sight::Sight;
 use survey::{Findings, survey};

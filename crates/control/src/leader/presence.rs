@@ -17,10 +17,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::state::groups::{Group, Groups, PLACEHOLDERS};
 use keelring_protocol::base::timing::{LEASE, RENEWAL};
 use keelring_protocol::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState};
 use keelring_protocol::map::Map;
-use keelring_protocol::map::groups::{Comebacks, Group, Groups, PLACEHOLDERS, Tick};
+use keelring_protocol::map::groups::{Comebacks, Tick};
 use keelring_protocol::{Connection, Instant, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.

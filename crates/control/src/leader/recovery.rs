@@ -1,12 +1,13 @@
 //! `keelring recover`: rebuilding the log from the servers, and giving up those that are stopped for good.
 
+use crate::state::Findings;
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::Census;
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::PAUSE;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::Layout;
-use keelring_protocol::map::{Findings, FormatRecord, Map, Troubles, load};
+use keelring_protocol::map::{FormatRecord, Map, Troubles, load};
 use keelring_protocol::{Fault, planted};
 
 use super::Leader;

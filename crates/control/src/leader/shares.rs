@@ -15,6 +15,7 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
 use super::presence::PERIOD;
+use crate::state::groups::Groups;
 use keelring_protocol::base::notify::Notify;
 use keelring_protocol::base::timing::{RECONNECT, TICK};
 use keelring_protocol::client::parcels::{
@@ -22,7 +23,7 @@ use keelring_protocol::client::parcels::{
 };
 use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{GroupId, GroupState, Layout};
-use keelring_protocol::map::groups::{Change, Found, Groups, Survey};
+use keelring_protocol::map::groups::{Change, Found, Survey};
 use keelring_protocol::{Connection, Fault, Instant, planted};
 
 /// How often the leader checks a server's shares. A deposed leader's late WRITE can spoil a label, and

@@ -11,7 +11,7 @@ use crate::planted;
 
 impl Map {
     /// The revision is already that of the command. A refusal may leave half of the change.
-    pub(super) fn obey(&mut self, command: &Command) -> Result<(), String> {
+    pub fn obey(&mut self, command: &Command) -> Result<(), String> {
         let now = self.revision;
         match *command {
             Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
@@ -140,7 +140,7 @@ impl Map {
     }
 
     /// Takes the revision past all that wardens before this era can have given out. A silent server may have one.
-    pub(super) fn outdo(&mut self, seen: Revision, era: u32) {
+    pub fn outdo(&mut self, seen: Revision, era: u32) {
         let cold_starts = ((self.revision.max(seen).0 >> COMMAND_BITS) + 1).max(era.into());
         if !self.has_servers() || !planted!("adoption-without-a-jump") {
             self.revision = Revision(cold_starts.saturating_mul(1 << COMMAND_BITS));
@@ -148,14 +148,14 @@ impl Map {
     }
 
     /// Takes in a member's region, if its format is later than the one on record.
-    pub(super) fn accept_format(&mut self, server: usize, format: &FormatRecord) {
+    pub fn accept_format(&mut self, server: usize, format: &FormatRecord) {
         if let Ok(entry) = self.member(server) {
             entry.format = entry.format.take().max(Some(format.clone()));
         }
     }
 
     /// Takes in what only a forgotten map has. It is no older for having a lower revision, if the wardens have gone on without it.
-    pub(super) fn absorb(&mut self, forgotten: &Map) {
+    pub fn absorb(&mut self, forgotten: &Map) {
         for (&server, entry) in &forgotten.servers {
             if !self.has_heard_of(server)
                 && !self.members().any(|at| self.first_address(at) == Some(&entry.address))
@@ -172,7 +172,7 @@ impl Map {
     }
 
     /// Removes members whose nodes an operator has stopped for good.
-    pub(super) fn give_up(&mut self, lost: &[usize]) -> Result<(), String> {
+    pub fn give_up(&mut self, lost: &[usize]) -> Result<(), String> {
         let now = self.revision;
         for &server in lost {
             self.reserved.remove(&server);
@@ -184,7 +184,7 @@ impl Map {
     }
 
     /// A server whose memory has gone since the map `known`.
-    pub(super) fn loss_since(&self, known: &Map) -> Option<usize> {
+    pub fn loss_since(&self, known: &Map) -> Option<usize> {
         let is_lost = |&(&server, entry): &(&usize, &Entry)| {
             let is_unknown = |it: &FormatRecord| known.latest_format_id(server) != Some(it.id);
             entry.format.iter().any(|it| !it.earlier.is_empty() && is_unknown(it))

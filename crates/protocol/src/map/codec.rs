@@ -20,7 +20,7 @@ const SERVERS_IN_A_SECTION: usize = 32;
 
 /// The start of a copy.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Index {
+pub struct Index {
     pub history: u64,
     pub revision: Revision,
     /// The length and the digest of each section.
@@ -57,7 +57,7 @@ impl Index {
 }
 
 impl Map {
-    pub(super) fn sections(&self) -> Vec<Vec<u8>> {
+    pub fn sections(&self) -> Vec<Vec<u8>> {
         // Every level begins its first section with the level, so that an older release can say what it lacks.
         let rules = encode(&(
             self.level,
@@ -77,7 +77,7 @@ impl Map {
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
-    pub(super) fn encode(&self, context: [u64; 2]) -> Vec<u8> {
+    pub fn encode(&self, context: [u64; 2]) -> Vec<u8> {
         let bodies = self.sections();
         let sections = bodies.iter().map(|body| (body.len() as u32, digest(body))).collect();
         let mut out = encode(&Index { history: self.history, revision: self.revision, sections });
@@ -87,7 +87,7 @@ impl Map {
     }
 
     /// `None` unless these are the sections of a map that has this index.
-    pub(super) fn decode(index: &Index, sections: &[&[u8]]) -> Option<Map> {
+    pub fn decode(index: &Index, sections: &[&[u8]]) -> Option<Map> {
         let is_whole = sections.iter().enumerate().all(|(at, bytes)| index.describes(at, bytes));
         let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
             return None;

@@ -1,52 +1,17 @@
-//! A pool of an earlier format, as `keelring upgrade` hands it to wardens whose log has never had a pool.
+//! The map of a pool of an earlier format, as `keelring upgrade` builds it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use keelring_verbs::Level;
-use serde::{Deserialize, Serialize};
 
-use super::groups::ImportedGroups;
 use super::region_run::RegionRun;
-use super::request::{ImportPiece, ImportReply, Request};
+
 use super::rules::{Limit, Limits};
 use super::servers::{Entry, FormatRecord, Revision};
 use super::teams::{Team, Teams};
 use super::view::Map;
-use crate::council::{REQUEST_LEN_MAX, Unanswered, WardenList, Wardens, decode, encode};
-use crate::layout::{Bygones, ClientId, Geometry, ServerState, Shelves, checksum};
-
-/// All that the wardens must know of the pool. The upgrade has made the servers agree with it.
-#[derive(Serialize, Deserialize)]
-pub struct Import {
-    pub map: Map,
-    pub geometries: BTreeMap<usize, Geometry>,
-    pub groups: ImportedGroups,
-}
-
-impl Import {
-    /// Hands the pool to the leader, and gives its refusal if there is one.
-    ///
-    /// # Errors
-    ///
-    /// Fails if the wardens do not answer. They then have all of the pool, or nothing.
-    pub async fn send(&self, wardens: &dyn Wardens) -> Result<Result<(), String>, Unanswered> {
-        let all = encode(self);
-        let (whole, mut offset) = ((all.len() as u64, checksum([], &all)), 0);
-        loop {
-            let bytes =
-                all.iter().skip(offset as usize).take(REQUEST_LEN_MAX / 2).copied().collect();
-            let reply = wardens
-                .call(&encode(&Request::Import(ImportPiece { whole, offset, bytes })))
-                .await?;
-            match decode::<ImportReply>(&reply).unwrap_or_else(|| Err(OTHER_RELEASE.into())) {
-                Ok(Some(wanted)) => offset = wanted,
-                outcome => return Ok(outcome.map(drop)),
-            }
-        }
-    }
-}
-
-pub const OTHER_RELEASE: &str = "the wardens are of another release than this command";
+use crate::council::WardenList;
+use crate::layout::{Bygones, ClientId, ServerState, Shelves};
 
 /// The fields of a [`Map`].
 pub struct ImportedMap {

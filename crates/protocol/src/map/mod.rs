@@ -8,18 +8,17 @@
 //! histories are never compared.
 
 mod changes;
-mod codec;
+#[doc(hidden)]
+pub mod codec;
 mod command;
 pub mod groups;
 #[doc(hidden)]
 pub mod import;
-mod lineage;
 mod region_run;
 mod request;
-mod rows;
 mod rules;
-mod servers;
-mod state;
+#[doc(hidden)]
+pub mod servers;
 mod store;
 mod superseded;
 mod teams;
@@ -32,18 +31,13 @@ pub use request::Request;
 pub use request::Troubles;
 #[doc(hidden)]
 pub use request::{ImportPiece, ImportReply, Reply};
-pub use rows::{Batch, RowChange};
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub(crate) use servers::check_rack;
 pub use servers::{
     ADDRESS_LEN_MAX, AddedServer, AddedServers, FormatRecord, RACK_LEN_MAX, Revision, machine_at,
 };
-pub use state::{Era, Findings, State};
 pub use store::{Stored, load, publish};
 #[doc(hidden)]
 pub use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
 pub use teams::Team;
 pub use view::Map;
-
-#[cfg(test)]
-mod tests;

@@ -52,7 +52,7 @@ pub struct Troubles {
 /// The map, or why a command was refused.
 pub type Reply = Result<Map, String>;
 
-/// A piece of an encoded [`Import`](super::import::Import), which may be longer than a request.
+/// A piece of an encoded `Import`, which may be longer than a request.
 #[derive(Serialize, Deserialize)]
 pub struct ImportPiece {
     /// The length and the checksum of the whole.

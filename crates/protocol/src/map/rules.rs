@@ -34,7 +34,7 @@ pub(super) fn closeness(pattern: &str, name: &str) -> Option<usize> {
 
 /// The limits, by pattern.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Limits(pub BTreeMap<String, Limit>);
+pub struct Limits(pub BTreeMap<String, Limit>);
 
 impl Limits {
     pub fn of(&self, name: &str) -> Option<u64> {
@@ -78,7 +78,7 @@ pub fn check_limits(limits: &BTreeMap<String, Limit>) -> Result<(), String> {
 
 /// The last clients that were evicted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Evictions {
+pub struct Evictions {
     /// Oldest first. A random id is shorter as bytes than as a number.
     clients: VecDeque<[u8; 8]>,
     /// How many earlier evictions were dropped to make room.

@@ -21,10 +21,10 @@ pub(crate) fn check_rack(rack: &str) -> Result<(), String> {
 
 /// The map remembers all of a header's earlier formats for so many servers, and has room for one on each
 /// of the others. A read of a parcel from before that asks the other servers before it says that it is gone.
-pub(super) const SERVERS_WITH_HISTORY: usize = 32;
+pub const SERVERS_WITH_HISTORY: usize = 32;
 
 /// How many earlier machines the map remembers for all numbers together.
-pub(super) const EARLIER_MACHINES_MAX: usize = 4096;
+pub const EARLIER_MACHINES_MAX: usize = 4096;
 
 /// Each number keeps so many, whatever the others have.
 const EARLIER_MACHINES_KEPT: usize = 16;
@@ -46,7 +46,7 @@ pub struct Revision(pub u64);
 
 /// The machine that has a server number, or that had it last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Entry {
+pub struct Entry {
     pub address: String,
     /// Empty unless an operator has declared one.
     pub rack: String,

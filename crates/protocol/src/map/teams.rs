@@ -48,7 +48,7 @@ impl Team {
 
 /// The teams, by pattern.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Teams(pub BTreeMap<String, Team>);
+pub struct Teams(pub BTreeMap<String, Team>);
 
 impl Teams {
     pub fn set(&mut self, pattern: &str, limit: Option<u64>) -> Result<(), String> {

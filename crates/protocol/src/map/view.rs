@@ -33,27 +33,34 @@ pub struct Map {
     /// never compared.
     pub history: u64,
     /// The id in the headers of the pool's servers. A format keeps it if the pool file has none.
-    pub(crate) pool_id: u64,
-    pub(super) revision: Revision,
-    pub(super) servers: BTreeMap<usize, Entry>,
+    pub pool_id: u64,
+    #[doc(hidden)]
+    pub revision: Revision,
+    #[doc(hidden)]
+    pub servers: BTreeMap<usize, Entry>,
     /// The addresses of the nodes that are being added, by the number that each is to get.
-    pub(super) reserved: BTreeMap<usize, String>,
-    pub(super) limits: Limits,
-    pub(super) teams: Teams,
-    pub(super) evictions: Evictions,
-    pub(super) shelves: Shelves,
+    pub reserved: BTreeMap<usize, String>,
+    #[doc(hidden)]
+    pub limits: Limits,
+    #[doc(hidden)]
+    pub teams: Teams,
+    #[doc(hidden)]
+    pub evictions: Evictions,
+    #[doc(hidden)]
+    pub shelves: Shelves,
     /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
     pub silent: BTreeSet<usize>,
     #[doc(hidden)]
     pub bygones: Bygones,
     /// When clients were last asked to read their keys again. No key is ever stored here.
-    pub(super) key_reload: Revision,
+    pub key_reload: Revision,
 
     /// The regions whose place a copy has taken, newest first.
-    pub(super) superseded: Vec<super::RegionRun>,
+    pub superseded: Vec<super::RegionRun>,
     /// The [`Level`] of what may be stored.
-    pub(super) level: u8,
-    pub(super) wardens: crate::council::WardenList,
+    pub level: u8,
+    #[doc(hidden)]
+    pub wardens: crate::council::WardenList,
 }
 
 impl Map {
@@ -301,7 +308,7 @@ impl Map {
     }
 
     /// Whether this machine is known to have had this number since the pool was founded.
-    pub(crate) fn has_had(&self, server: usize, machine: u32) -> bool {
+    pub fn has_had(&self, server: usize, machine: u32) -> bool {
         self.servers.get(&server).is_some_and(|it| it.machines().any(|it| it == machine))
     }
 
@@ -384,12 +391,12 @@ impl Map {
 
     /// Whether an eviction after the first `known` ones has been dropped to make room. A client that
     /// knew only those then cannot tell whether it was meant.
-    pub(crate) fn may_have_forgotten(&self, known: u64) -> bool {
+    pub fn may_have_forgotten(&self, known: u64) -> bool {
         self.evictions.forgotten > known
     }
 
     /// Fails unless the map will fit its buffer, whatever is evicted, formatted or removed.
-    pub(super) fn expect_room(&self) -> Result<(), String> {
+    pub fn expect_room(&self) -> Result<(), String> {
         let servers = self.servers.values().map(Entry::room);
         let reserved = self.reserved.values().map(|address| Entry::FIXED_LEN + address.len());
         let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_control::Leader;
+use keelring_control::state::{Batch, Era, State};
 use keelring_protocol::admin::Surroundings;
 use keelring_protocol::council::{
     Deposed, Leadership, Office, Replicated, Unanswered, WardenList, Wardens, decode,
 };
 use keelring_protocol::layout::CaughtUpWord;
-use keelring_protocol::map::{self, Batch, Era, Map, Request, State};
+use keelring_protocol::map::{self, Map, Request};
 use keelring_protocol::{Runtime, Server};
 use keelring_verbs::Pending;
 

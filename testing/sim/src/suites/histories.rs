@@ -13,10 +13,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use keelring_control::state::State;
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
 use keelring_protocol::client::parcels::Listing;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
-use keelring_protocol::map::{Limit, Map, State};
+use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use keelring_control::Leader;
+use keelring_control::state::{Era, State};
 use keelring_protocol::Verdicts;
 use keelring_protocol::council::WardenList;
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::map::{Era, State};
 
 use crate::base::executor::{Signal, Time};
 use crate::machines::process::Process;

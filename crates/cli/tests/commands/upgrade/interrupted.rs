@@ -8,12 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_conformance::run;
+use keelring_control::state::{Era, State};
 use keelring_protocol::admin::format::RegionSurvey;
 use keelring_protocol::admin::{ChangeError, Format, Operator, Wardens, audit};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::council::{Unanswered, WardenList, decode, encode};
 use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD};
-use keelring_protocol::map::{Era, Map, Reply, Request, State};
+use keelring_protocol::map::{Map, Reply, Request};
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_upgrade::{Log, Options, Upgraded, upgrade, upgraded_geometry};
 use keelring_verbs::{

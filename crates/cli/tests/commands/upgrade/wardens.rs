@@ -4,11 +4,12 @@ use std::os::unix::fs::FileExt;
 
 use keelring::admin::{self, Limit};
 use keelring::{Error, ParcelError, Transport};
+use keelring_control::state::groups::{ImportedGroup, ImportedGroups};
+use keelring_control::state::import::Import;
 use keelring_harness::{Site, Warden, await_wardens};
 use keelring_protocol::layout::{GroupId, Label};
 use keelring_protocol::map::Map;
-use keelring_protocol::map::groups::{GROUPS_MAX, ImportedGroup, ImportedGroups};
-use keelring_protocol::map::import::Import;
+use keelring_protocol::map::groups::GROUPS_MAX;
 
 use super::format_12::{FOLDER, check_and_empty};
 use super::old_pool::{self, MINUTE, connect, line, nodes_with_logs, parcels};

@@ -11,10 +11,11 @@ use super::porter::has_porter;
 use super::scrub::{Damage, Damaged};
 use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
 use crate::leader::Leader;
+use crate::state::groups::Group;
 use keelring_protocol::client::parcels::{heads, read_places};
 use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{Copies, GroupId, Head, Name, ServerState, SlotState, Spot};
-use keelring_protocol::map::groups::{Group, INDEXES};
+use keelring_protocol::map::groups::INDEXES;
 use keelring_protocol::{Connection, Fault, planted};
 
 #[derive(Default)]

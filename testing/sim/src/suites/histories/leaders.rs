@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
+use keelring_control::state::State;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::layout::{ClientId, ServerState};
-use keelring_protocol::map::{Command, Limit, State};
+use keelring_protocol::map::{Command, Limit};
 use keelring_protocol::{Policy, Server};
 
 use super::{

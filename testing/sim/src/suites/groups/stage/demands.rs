@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_control::state::groups::Group;
 use keelring_protocol::admin::{self, Holder};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{Slot, SlotState};
-use keelring_protocol::map::groups::{Group, INDEXES};
+use keelring_protocol::map::groups::INDEXES;
 
 use super::{HOUR, Stage};
 use crate::actors::wardens;

@@ -8,9 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
+use keelring_control::state::State;
 use keelring_protocol::admin::{self, Format, Operator};
 use keelring_protocol::layout::{Copies, GroupId, Shelf, Slot, SlotState};
-use keelring_protocol::map::{Command, State};
+use keelring_protocol::map::Command;
 
 use super::runner::Runner;
 use super::{HOUR, Stage};

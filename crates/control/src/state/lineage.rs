@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::rows::Row;
-use crate::planted;
+use keelring_protocol::planted;
 
 /// So many low bits of a mark have the index. The others have a part of the era's id, which is never zero.
 const INDEX_BITS: u32 = 36;

@@ -3,49 +3,14 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Client, Group, Groups, Left, millis};
-use crate::planted;
+use super::{Client, Group, Groups, Left, Tick, millis};
+use keelring_protocol::planted;
 
 /// A client that has been absent for so long is forgotten, unless it is a member.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 /// How many such members are remembered. One that is not says where it is a member, if it reaches the wardens.
 const LONG_ABSENT_MAX: usize = 1 << 14;
-
-/// What the leader has seen since its last tick.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tick {
-    /// The serial of the state on which this was decided.
-    pub seen: u64,
-    /// The time that counts.
-    pub elapsed: Duration,
-    /// The clients that have become absent, and for how long each had already been silent.
-    pub absent: Vec<(u64, Duration)>,
-    /// The clients that are present again.
-    pub back: Vec<u64>,
-    /// The absent clients that may have come back on a silent server.
-    pub hidden: Vec<u64>,
-    /// The servers whose counts have changed, or that have been removed.
-    pub comebacks: Vec<(usize, Option<Comebacks>)>,
-}
-
-/// How often a member that had no other seat has taken one on a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Comebacks {
-    #[doc(hidden)]
-    pub format_id: u64,
-    #[doc(hidden)]
-    pub count: u64,
-}
-
-impl Tick {
-    /// Whether this says more than that time has passed.
-    pub fn has_news(&self) -> bool {
-        *self != Tick { seen: self.seen, elapsed: self.elapsed, ..Tick::default() }
-    }
-}
 
 impl Groups {
     pub(super) fn tick(&mut self, tick: &Tick) {

@@ -1,6 +1,6 @@
 use super::*;
-use crate::base::timing::LEASE;
-use crate::map::Map;
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::map::Map;
 
 fn attend(ticket: u64, stay: Stay, joins: Vec<(String, std::time::Duration)>) -> Change {
     let (name, lease) = ("client".into(), Duration::ZERO);

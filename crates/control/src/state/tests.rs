@@ -1,10 +1,12 @@
-use super::codec::Index;
-use super::groups::{Attendance, Change, Stay};
-use super::servers::{EARLIER_MACHINES_MAX, SERVERS_WITH_HISTORY};
+use keelring_protocol::SERVERS_MAX;
+use keelring_protocol::council::{decode, encode};
+use keelring_protocol::layout::{ClientId, NAME_LEN_MAX, SettingsWord};
+use keelring_protocol::map::codec::Index;
+use keelring_protocol::map::groups::{Attendance, Change, Stay};
+use keelring_protocol::map::servers::{EARLIER_MACHINES_MAX, SERVERS_WITH_HISTORY};
+use keelring_protocol::map::{EVICTIONS_MAX, FormatRecord, Limit, Revision, machine_at};
+
 use super::*;
-use crate::SERVERS_MAX;
-use crate::council::{Replicated, decode, encode};
-use crate::layout::{ClientId, Geometry, NAME_LEN_MAX, SettingsWord};
 
 /// Decides, and checks that a follower gets the same state from the changed rows.
 fn replicated<T>(state: &mut State, decide: impl FnOnce(&mut State) -> T) -> T {

@@ -1,23 +1,28 @@
 //! All that the wardens know, and how their leader decides. A decision has no clock, no randomness and no verbs.
 //!
-//! The leader decides on a draft of the state, and [takes](State::take_changes) the changed [rows](super::rows) for the log.
+//! The leader decides on a draft of the state, and [takes](State::take_changes) the changed [rows](rows) for the log.
 
 mod cold_start;
+pub mod groups;
+pub mod import;
+mod lineage;
+mod rows;
 
 use keelring_verbs::Lifetime;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use cold_start::{Era, Findings};
 
-use super::command::{Command, Order};
-use super::groups::Groups;
-use super::lineage::Lineage;
-use super::rows::{Batch, Row, RowChange, Rows, Table};
-use super::view::Map;
-use crate::base::timing::LEASE;
-use crate::council::Replicated;
-use crate::layout::Geometry;
-use crate::planted;
+use groups::Groups;
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::council::Replicated;
+use keelring_protocol::layout::Geometry;
+use keelring_protocol::map::Map;
+use keelring_protocol::map::{Command, Order};
+use keelring_protocol::planted;
+use lineage::Lineage;
+pub use rows::{Batch, RowChange};
+use rows::{Row, Rows, Table};
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: u64 = 4096;
@@ -262,3 +267,6 @@ impl State {
         self.geometries.get(&server).copied()
     }
 }
+
+#[cfg(test)]
+mod tests;

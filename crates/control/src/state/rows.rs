@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::council::{decode, encode};
+use keelring_protocol::council::{decode, encode};
 
 /// Puts or deletes one row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,24 +4,9 @@
 //! A close makes every earlier namesake *bygone*, whether that lives or has ended and left a share. No join
 //! leads to a bygone group again. The map lists those, so that the servers remind wardens which forget.
 
-use serde::{Deserialize, Serialize};
-
-use super::{GROUPS_MAX, Groups, INDEXES};
-use crate::layout::{Bygones, GroupId, Label};
-use crate::planted;
-
-/// A close. It describes its group, because the wardens may have forgotten that.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Closing {
-    /// The group.
-    pub group: GroupId,
-    /// Its name, which is empty if the closer knows only the id.
-    pub name: String,
-    /// Its [`Label::born`].
-    pub born: u64,
-    /// The id of the pool's history. Births begin again in a pool that is made anew.
-    pub history: u64,
-}
+use super::{Closing, GROUPS_MAX, Groups, INDEXES};
+use keelring_protocol::layout::{Bygones, GroupId, Label};
+use keelring_protocol::planted;
 
 impl Groups {
     /// The living group of this name.
@@ -122,7 +107,7 @@ impl Groups {
         }
     }
 
-    pub(in crate::map) fn bygones(&self) -> &Bygones {
+    pub(in crate::state) fn bygones(&self) -> &Bygones {
         &self.bygones
     }
 

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::Copies;
-use crate::map::view::Map;
-use crate::planted;
+use keelring_protocol::layout::Copies;
+use keelring_protocol::map::Map;
+use keelring_protocol::planted;
 
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

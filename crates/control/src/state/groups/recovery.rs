@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Groups, INDEXES, Left, millis};
-use crate::layout::{Copies, GroupId, GroupState, Label, ShareWord};
-use crate::map::view::Map;
-use crate::planted;
+use super::{Found, Group, Groups, INDEXES, Left, Survey, millis};
+use keelring_protocol::layout::{Copies, GroupId, GroupState, Label};
+use keelring_protocol::map::Map;
+use keelring_protocol::planted;
 
 /// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
 const GRACE: Duration = Duration::from_secs(3);
@@ -34,7 +34,7 @@ const SERIALS: u64 = 1 << 62;
 
 /// What the marks say of the log, while a server is unsurveyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::map) enum Trust {
+pub(in crate::state) enum Trust {
     /// It may lack a share.
     #[default]
     Unproven,
@@ -45,34 +45,10 @@ pub(in crate::map) enum Trust {
     Proven,
 }
 
-/// A place whose word is not what the wardens have on record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Found {
-    /// The place.
-    pub place: u16,
-    /// Its word.
-    pub word: ShareWord,
-    /// Its label, if that is whole.
-    pub label: Option<Label>,
-}
-
-/// What the leader has read on one server.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survey {
-    #[doc(hidden)]
-    pub server: usize,
-    #[doc(hidden)]
-    pub format_id: u64,
-    #[doc(hidden)]
-    pub found: Vec<Found>,
-    /// The groups that have live shares there.
-    pub proven: Vec<GroupId>,
-}
-
 impl Groups {
     /// Drops the shares of the formats that a command has taken out of the map. Unless that `is_orderly`,
     /// their parts are lost.
-    pub(in crate::map) fn follow(&mut self, before: &Map, after: &Map, is_orderly: bool) {
+    pub(in crate::state) fn follow(&mut self, before: &Map, after: &Map, is_orderly: bool) {
         let is_gone = |&server: &usize| {
             let format = before.latest_format_id(server);
             !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
@@ -139,7 +115,7 @@ impl Groups {
     }
 
     /// Hears that the wardens go on after a cold start, or rebuild their log.
-    pub(in crate::map) fn start_cold(&mut self, map: &Map, trust: Trust) {
+    pub(in crate::state) fn start_cold(&mut self, map: &Map, trust: Trust) {
         // The marks of one cold start say nothing of the shares that it has yet to find.
         let was_in_doubt = self.now.trust == Trust::Unproven
             && !self.unsurveyed.is_empty()
@@ -174,7 +150,7 @@ impl Groups {
     }
 
     /// Hears that a server is lost, whose groups the wardens may have forgotten.
-    pub(in crate::map) fn doubt_names(&mut self, server: usize) {
+    pub(in crate::state) fn doubt_names(&mut self, server: usize) {
         if !planted!("forgotten-group-passes-for-new") {
             *self.forgotten_loss = Some((server, BTreeSet::new()));
         }
@@ -187,7 +163,12 @@ impl Groups {
 
     /// Hears that the groups come from disks, which had the map from `before`.
     /// If the wardens `have_gone_on` with those disks, no forgotten close can concern a group that they have made since.
-    pub(in crate::map) fn demand_proofs(&mut self, before: &Map, after: &Map, have_gone_on: bool) {
+    pub(in crate::state) fn demand_proofs(
+        &mut self,
+        before: &Map,
+        after: &Map,
+        have_gone_on: bool,
+    ) {
         let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
         let has_changed = after.servers.keys().any(|&at| memory(before, at) != memory(after, at));
         let is_new = |it: &Group| {

@@ -1,12 +1,12 @@
 //! The decisions with which an era can begin: a new pool, an upgraded one, a log that goes on, and one that is rebuilt.
 
 use super::State;
-use crate::council::WardenList;
-use crate::map::groups::Trust;
-use crate::map::import::Import;
-use crate::map::servers::{FormatRecord, Revision};
-use crate::map::view::Map;
-use crate::planted;
+use super::import::Import;
+use crate::state::groups::Trust;
+use keelring_protocol::council::WardenList;
+use keelring_protocol::map::Map;
+use keelring_protocol::map::{FormatRecord, Revision};
+use keelring_protocol::planted;
 
 /// The time from one cold start of the wardens to the next.
 #[derive(Clone, Debug)]

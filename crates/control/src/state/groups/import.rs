@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Exposure, Group, Groups, Left, millis};
-use crate::layout::{Bygones, GroupId, Label};
-use crate::planted;
+use keelring_protocol::layout::{Bygones, GroupId, Label};
+use keelring_protocol::planted;
 
 /// For so long keep times stand still, so that the jobs can return.
 const GRACE: Duration = Duration::from_secs(30);
@@ -37,7 +37,7 @@ pub struct ImportedGroup {
 }
 
 impl Groups {
-    pub(in crate::map) fn import(&mut self, all: ImportedGroups) {
+    pub(in crate::state) fn import(&mut self, all: ImportedGroups) {
         (self.now.serial, self.now.decided) = (all.serial + 1, all.serial + 1);
         self.now.grace = if planted!("upgrade-gives-no-grace") { 0 } else { millis(GRACE) };
         (*self.bygones, *self.forgotten_loss) = (all.bygones, all.forgotten_loss);
