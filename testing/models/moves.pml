@@ -1,7 +1,7 @@
 /* One part moves from server 0 to server 2, while it is read and freed, its group ends, and leaders change.
    In a drain the part has one copy. With PAIR it is a root whose twin is on server 1, and server 0 is silent for
    as long as the scheduler likes. A process that is never scheduled again is dead, so a run without leaders is one
-   without a majority. Each d_step is one verb or one commit. With LEFTOVER, a still earlier leader has left a guest.
+   without a majority. Each d_step is one verb or one commit. With LEFTOVER, a still earlier leader has left a moved_part.
    Any other macro takes a rule out; see `run`. */
 #define EMPTY 0
 #define FULL 1
@@ -56,7 +56,7 @@ proctype leader() {
 #ifndef NO_SWEEP_FIRST
   SWEEP(0);
 #endif
-#ifdef ADOPT_GUEST
+#ifdef ADOPT_MOVED_PART
   if :: SWEEP(2) :: skip fi;
 #else
   SWEEP(2);
@@ -72,7 +72,7 @@ proctype leader() {
     !ended &&
 #endif
     (state[2] == EMPTY || state[3] == EMPTY);
-#ifdef ADOPT_GUEST
+#ifdef ADOPT_MOVED_PART
     i = (state[2] == EMPTY || ours[2] -> 2 : 3);
 #else
     i = (state[2] == EMPTY -> 2 : 3);
@@ -87,7 +87,7 @@ proctype leader() {
 #ifndef UNPUBLISHED_HOLD
   PUBLISH(SOURCE, m);
 #endif
-  /* 3. Check. A guest that fails is garbage. */
+  /* 3. Check. A moved part that fails is garbage. */
 #if defined(MARK_PASSES)
   WHOLE(SOURCE, 0);
 #elif !defined(NO_CHECK)
@@ -147,7 +147,7 @@ proctype reader() {
           /* It says `Gone`. */
           assert(free_begun || ended)
         }
-        /* A guest must not hide the mark for which it has said that, and by which a searcher finishes the free. */
+        /* A moved part must not hide the mark for which it has said that, and by which a searcher finishes the free. */
         d_step {
           i == SOURCE && SLOT(m) == 0 && SLOT(committed) != 0 && marked[i] && !ended;
           assert(!WHOLE(SLOT(committed), STAMP(committed)) || marked[SLOT(committed)])

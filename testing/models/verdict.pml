@@ -2,7 +2,7 @@
  *
  * There are three voters, one client and its server, and time passes in steps. Warden 0 is the one that fences. In each
  * step the client renews, or pleads with any set of the wardens, or does nothing. The server has outages. Wardens pause,
- * restart, and are replaced by standbys. The client's connections are reset, or closed by a relay, and the client may end.
+ * restart, and are replaced by new ones. The client's connections are reset, or closed by a relay, and the client may end.
  * Its machine's FINs reach any set of the wardens. With FALSE_FIN, wardens also see FINs of a client that lives.
  *
  * Checked, for the moment at which a successful poll began:
@@ -89,7 +89,7 @@ active proctype world() {
     :: atomic { !is_dead -> choose(set); ended = ended | set; set = 0; has_renewed_since_fin = false }
 #endif
     :: atomic {
-        /* A restart, or a standby that the client has never reached. */
+        /* A restart, or a new warden that the client has never reached. */
         if :: set = 1 :: set = 2 fi;
         ended = ended & ~(1 << set);
 #ifdef NEW_VOTER_VOTES_AT_ONCE

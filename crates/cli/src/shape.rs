@@ -87,7 +87,7 @@ impl Shape {
             ("--lanes", differs(self.lanes.or(plain), own.lanes)),
             (
                 "--parcel-slots",
-                self.parcel_slots.is_some_and(|it| (it, 0) != (own.parcel_slots, own.annexes)),
+                self.parcel_slots.is_some_and(|it| (it, 0) != (own.parcel_slots, own.extensions)),
             ),
             ("--lease-s", lasts_otherwise(self.lease_s, own.lease)),
             ("--quarantine-s", lasts_otherwise(self.quarantine_s, own.quarantine)),
@@ -109,7 +109,7 @@ impl Shape {
             batch: self.batch.unwrap_or(base.batch),
             lanes: self.lanes.unwrap_or(base.lanes),
             parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
-            annexes: if self.parcel_slots.is_some() { 0 } else { base.annexes },
+            extensions: if self.parcel_slots.is_some() { 0 } else { base.extensions },
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base

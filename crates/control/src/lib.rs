@@ -5,9 +5,9 @@
 
 #![forbid(unsafe_code)]
 
-#[doc(hidden)]
-pub mod guests;
 mod leader;
+#[doc(hidden)]
+pub mod moved_parts;
 mod revive;
 pub mod state;
 

@@ -16,9 +16,9 @@ use keelring_protocol::planted;
 
 use crate::old::description::{self, Description};
 use crate::old::region::Areas;
-use crate::old::{self, guests, log_3, table, types};
+use crate::old::{self, log_3, moved_parts, table, types};
 
-/// An old geometry, with the lease and the annexes that its server is to get.
+/// An old geometry, with the lease and the extensions that its server is to get.
 pub(crate) fn chosen_geometry(
     old: types::Geometry,
     version: u32,
@@ -29,12 +29,12 @@ pub(crate) fn chosen_geometry(
     } else {
         old.lease
     };
-    // Format 7 has no annexes. A table whose size an operator has chosen keeps that size.
+    // Format 7 has no extensions. A table whose size an operator has chosen keeps that size.
     let may_grow =
         version == 7 && old.parcel_slots == old.pages / 256 + (old.pages / 16).clamp(16, 1 << 15);
-    let annexes =
-        if may_grow { old.pages.div_ceil(960).min(old.parcel_slots / 4) } else { old.annexes };
-    types::Geometry { lease: lease.unwrap_or(usual), annexes, ..old }
+    let extensions =
+        if may_grow { old.pages.div_ceil(960).min(old.parcel_slots / 4) } else { old.extensions };
+    types::Geometry { lease: lease.unwrap_or(usual), extensions, ..old }
 }
 
 /// A geometry with the same pages, parts and slot numbers, at the same addresses. The last seat becomes the wardens', and a
@@ -48,7 +48,7 @@ pub(crate) fn geometry(old: types::Geometry) -> Geometry {
             lanes,
             segment_len,
             parcel_slots,
-            annexes,
+            extensions,
             lease,
             quarantine,
             ..
@@ -68,7 +68,7 @@ pub(crate) fn geometry(old: types::Geometry) -> Geometry {
         seats,
         segment_len,
         parcel_slots,
-        annexes,
+        extensions,
         lease,
         quarantine,
         frame,
@@ -93,7 +93,7 @@ pub fn upgraded_geometry(sizes: Geometry, has_grown_groups: bool) -> Geometry {
         seats,
         segment_len,
         parcel_slots,
-        annexes,
+        extensions,
         lease,
         quarantine,
         ..
@@ -108,7 +108,7 @@ pub fn upgraded_geometry(sizes: Geometry, has_grown_groups: bool) -> Geometry {
         has_grown_groups,
         segment_len,
         parcel_slots,
-        annexes,
+        extensions,
         lease,
         quarantine,
     })
@@ -175,34 +175,34 @@ pub(crate) fn index_copy(old: types::IndexCopy) -> layout::IndexCopy {
     layout::IndexCopy { root: spot(old.root), nonce: old.nonce }
 }
 
-pub(crate) fn old_index(index: layout::Index) -> guests::Index {
+pub(crate) fn old_index(index: layout::Index) -> moved_parts::Index {
     index
         .into_iter()
-        .map(|(name, at)| ((name.shelf, name.nonce, name.piece), old_spot(at)))
+        .map(|(name, at)| ((name.forwarding, name.nonce, name.piece), old_spot(at)))
         .collect()
 }
 
 /// Where today's map has the indexes, for a server of format 11 that is upgraded late.
-pub(crate) fn old_shelves(map: &Map) -> types::Shelves {
-    let shelves = map.shelves().iter().map(|(&home, it)| {
+pub(crate) fn old_forwardings(map: &Map) -> types::Forwardings {
+    let forwardings = map.forwardings().iter().map(|(&home, it)| {
         let index = it
             .latest()
             .iter()
             .map(|it| types::IndexCopy { root: old_spot(it.root), nonce: it.nonce });
         (
             home,
-            types::Shelf {
+            types::Forwarding {
                 index: index.collect(),
                 has_strays: it.has_strays,
-                ..types::Shelf::default()
+                ..types::Forwarding::default()
             },
         )
     });
-    shelves.collect()
+    forwardings.collect()
 }
 
-fn shelf(old: &types::Shelf) -> layout::Shelf {
-    layout::Shelf {
+fn forwarding(old: &types::Forwarding) -> layout::Forwarding {
+    layout::Forwarding {
         index: old.index.iter().copied().map(index_copy).collect(),
         buckets: old.buckets,
         is_moving: old.is_moving,
@@ -216,7 +216,7 @@ fn shelf(old: &types::Shelf) -> layout::Shelf {
     }
 }
 
-fn bygones(old: &types::Bygones) -> layout::Bygones {
+fn outdated_groups(old: &types::OutdatedGroups) -> layout::OutdatedGroups {
     old.iter().map(|(group, &has_ended)| (GroupId(group.0), has_ended)).collect()
 }
 
@@ -264,9 +264,9 @@ pub(crate) fn map(old: &log_3::Map, wardens: &WardenList) -> Map {
             old.evictions.clients().map(|it| ClientId(it.0)).collect(),
             old.evictions.forgotten,
         ),
-        shelves: old.shelves.iter().map(|(&home, it)| (home, shelf(it))).collect(),
+        forwardings: old.forwardings.iter().map(|(&home, it)| (home, forwarding(it))).collect(),
         silent: old.silent.clone(),
-        bygones: bygones(&old.bygones),
+        outdated_groups: outdated_groups(&old.outdated_groups),
         key_reload: Revision(old.key_reload.0),
         superseded: superseded.collect(),
         wardens: wardens.clone(),
@@ -288,7 +288,7 @@ pub(crate) fn import(old: &Description, wardens: &WardenList) -> Import {
             .iter()
             .map(|&(server, place, id)| (server, place, GroupId(id.0)))
             .collect(),
-        bygones: bygones(&old.bygones),
+        outdated_groups: outdated_groups(&old.outdated_groups),
         forgotten_loss: old.forgotten_loss.clone(),
         serial: old.serial,
     };

@@ -1,9 +1,9 @@
-//! Adding [the marks that format 11 lacks](crate::old::guests) to the plans. A server that was given up may return when
+//! Adding [the marks that format 11 lacks](crate::old::moved_parts) to the plans. A server that was given up may return when
 //! the others are in use. Those are then read by today's code.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelring_control::guests::{read_index, slot_of};
+use keelring_control::moved_parts::{read_index, slot_of};
 use keelring_protocol::admin::ChangeError;
 use keelring_protocol::client::parcels::read_place;
 use keelring_protocol::connection::steps;
@@ -11,9 +11,9 @@ use keelring_protocol::layout::SlotState;
 use keelring_protocol::map::{self, Map};
 use keelring_protocol::{Fault, Unusable, planted};
 
-use crate::old::guests::{Index, Indexes, is_freed};
+use crate::old::moved_parts::{Index, Indexes, is_freed};
 use crate::old::table::{self, PLACE_MASK};
-use crate::old::types::{IndexCopy, Shelves, Spot};
+use crate::old::types::{Forwardings, IndexCopy, Spot};
 use crate::plan::Draft;
 use crate::survey::{Member, Survey};
 use crate::{AT_ONCE, Unindexed, convert, on_each};
@@ -22,22 +22,22 @@ type Drafts = BTreeMap<usize, Draft>;
 
 pub(crate) async fn mark_moved_parts(
     survey: &Survey,
-    shelves: &Shelves,
+    forwardings: &Forwardings,
     drafts: &mut Drafts,
     unindexed: Unindexed,
 ) -> Result<(), ChangeError> {
     let due = Vec::from_iter(
         survey.members.iter().filter(|it| it.old().is_some_and(|it| it.header.version == 11)),
     );
-    if due.is_empty() || shelves.is_empty() {
+    if due.is_empty() || forwardings.is_empty() {
         return Ok(());
     }
     let read = on_each(&survey.members, AT_ONCE, async |it| {
-        it.indexes(shelves, drafts.get(&it.number())).await
+        it.indexes(forwardings, drafts.get(&it.number())).await
     });
     let read = BTreeMap::from_iter(read.await?.into_iter().flatten());
     let unread =
-        shelves.iter().filter(|(home, it)| !it.index.is_empty() && !read.contains_key(home));
+        forwardings.iter().filter(|(home, it)| !it.index.is_empty() && !read.contains_key(home));
     let unread = unread.map(|(&home, it)| (home, it.has_strays)).collect();
     let indexes = Indexes { places: read.into_values().flatten().collect(), unread };
     let found = on_each(due.iter().copied(), AT_ONCE, async |it| {
@@ -48,7 +48,7 @@ pub(crate) async fn mark_moved_parts(
         && unindexed == Unindexed::Refuse
         && !planted!("upgrade-guesses")
     {
-        return Err(refusal(shelves, Vec::from_iter(indexes.unread.into_keys())));
+        return Err(refusal(forwardings, Vec::from_iter(indexes.unread.into_keys())));
     }
 
     let copies = Vec::from_iter(found.iter().flat_map(|it| &it.replaced).map(|it| it.1));
@@ -81,12 +81,12 @@ impl Member {
     /// The indexes of which this server has a whole copy. Only an old server has a `draft`.
     async fn indexes(
         &self,
-        shelves: &Shelves,
+        forwardings: &Forwardings,
         draft: Option<&Draft>,
     ) -> Result<Vec<(usize, Index)>, Fault> {
         let mut found = Vec::new();
-        for (&home, shelf) in shelves {
-            for &copy in shelf.latest().iter().filter(|it| self.has(it.root)) {
+        for (&home, forwarding) in forwardings {
+            for &copy in forwarding.latest().iter().filter(|it| self.has(it.root)) {
                 found.extend(self.index(home, copy, draft).await?.map(|it| (home, it)));
             }
         }
@@ -148,7 +148,7 @@ impl Member {
         conn.read_counters().await?;
         let now = map::load(&conn).await?.map;
         match now.revision() > map.revision()
-            && convert::old_shelves(&now) != convert::old_shelves(map)
+            && convert::old_forwardings(&now) != convert::old_forwardings(map)
         {
             true => Err(Unusable::Contested.into()),
             false => Ok(gone),
@@ -156,8 +156,8 @@ impl Member {
     }
 }
 
-fn refusal(shelves: &Shelves, unread: Vec<usize>) -> ChangeError {
-    let copies = unread.iter().flat_map(|at| shelves[at].latest());
+fn refusal(forwardings: &Forwardings, unread: Vec<usize>) -> ChangeError {
+    let copies = unread.iter().flat_map(|at| forwardings[at].latest());
     let hosts = Vec::from_iter(BTreeSet::from_iter(copies.map(|it| it.root.server())));
     ChangeError::Refused(format!(
         "no copy can be read of the index of the parcels that were moved off servers {unread:?}, so \

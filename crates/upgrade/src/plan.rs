@@ -27,9 +27,9 @@ const DECIDED: u64 = 0x13_d3c1 << 40;
 pub(crate) struct Plan {
     /// The new header overwrites this one.
     pub header: Header,
-    /// The old geometry, with the new lease and annexes.
+    /// The old geometry, with the new lease and extensions.
     pub geometry: Geometry,
-    /// The words of the table and its annexes, each with the number of slots in a row that have it.
+    /// The words of the table and its extensions, each with the number of slots in a row that have it.
     pub table: Vec<(Slot, u32)>,
     pub extent: u64,
     pub shares: Vec<Found>,

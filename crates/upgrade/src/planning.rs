@@ -77,10 +77,10 @@ pub(crate) async fn plans(
     let mut stocks = BTreeMap::from_iter(old.map(Member::number).zip(stocks));
     let pool = if is_late { None } else { Some(describe(survey, &mut stocks, options)?) };
     let mut drafts = BTreeMap::from_iter(stocks.into_iter().map(|(server, it)| (server, it.draft)));
-    let shelves = pool
+    let forwardings = pool
         .as_ref()
-        .map_or_else(|| convert::old_shelves(&survey.map), |it| it.map.shelves.clone());
-    mark_moved_parts(survey, &shelves, &mut drafts, options.unindexed).await?;
+        .map_or_else(|| convert::old_forwardings(&survey.map), |it| it.map.forwardings.clone());
+    mark_moved_parts(survey, &forwardings, &mut drafts, options.unindexed).await?;
 
     let finish = |(server, Draft { mut plan, mut table }): (usize, Draft)| {
         if let Some(pool) = &pool {

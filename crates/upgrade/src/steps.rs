@@ -17,7 +17,7 @@ use keelring_verbs::WorkList;
 
 use crate::convert;
 use crate::old::parts::Kept;
-use crate::old::region::{ANNEX_LEN, Areas, Region, read};
+use crate::old::region::{Areas, EXTENSION_LEN, Region, read};
 use crate::plan::{DECISION, Plan};
 use crate::survey::Member;
 
@@ -144,15 +144,15 @@ impl<'a> Job<'a> {
             )
             .await?;
         let words = Vec::from_iter(kept.table.iter().map(|&it| convert::slot(it)));
-        let (direct, annexed) = words.split_at(layout.table().len());
+        let (direct, extended) = words.split_at(layout.table().len());
         let free = (0..layout.geometry.pages).filter(|&page| !kept.is_sealed(page));
         lay_out(&mut claim, &conn, free, direct, false).await?;
-        // That has emptied the annexes.
-        let annexes = (layout.all_slots()..)
-            .step_by(ANNEX_LEN as usize)
-            .zip(annexed.chunks(ANNEX_LEN as usize));
-        for (first, words) in annexes.filter(|it| {
-            it.1.iter().any(|&word| word != 0) && !planted!("upgrade-empties-the-annexes")
+        // That has emptied the extensions.
+        let extensions = (layout.all_slots()..)
+            .step_by(EXTENSION_LEN as usize)
+            .zip(extended.chunks(EXTENSION_LEN as usize));
+        for (first, words) in extensions.filter(|it| {
+            it.1.iter().any(|&word| word != 0) && !planted!("upgrade-empties-the-extensions")
         }) {
             claim.write_words(layout.slot(first), words).await?;
         }

@@ -34,7 +34,7 @@ const REST: Duration = Duration::from_secs(120);
 const LIST_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a cold start begins with.
-pub struct Founding {
+pub struct ColdStart {
     pub era: Era,
     pub members: Membership,
     /// Whether half of the last wardens have shown disks that nothing casts doubt on.
@@ -228,9 +228,9 @@ impl Run {
 
     /// Cold start 4, unless this warden has since promised a later era or been admitted to another.
     /// A crash here leaves the legacy, or a snapshot with the same state.
-    pub async fn found(
+    pub async fn begin_era(
         &self,
-        Founding { era, members, is_vouched_for }: Founding,
+        ColdStart { era, members, is_vouched_for }: ColdStart,
     ) -> io::Result<bool> {
         let is_outbid = self.record.borrow().promised != era.number;
         let Some(mut store) = (!is_outbid).then(|| self.enter(era)).flatten() else {

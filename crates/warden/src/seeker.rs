@@ -26,7 +26,7 @@ use crate::census::{Census, Obstacle};
 use crate::host::{host, now, random};
 use crate::peers::{Message, Stage, Status, ask, survey};
 use crate::raft::Era;
-use crate::run::{Founding, Run};
+use crate::run::{ColdStart, Run};
 
 /// Members leave an era that has had no leader for this long although all of them answer. Raft can
 /// stall for ever if runs end in the middle of a change of voters.
@@ -101,8 +101,8 @@ impl Seeker<'_> {
         match outcome {
             Err(obstacle) => return Ok(Next::Wait(obstacle.to_string())),
             Ok(None) => {}
-            Ok(Some(founding @ Founding { era, .. })) => {
-                if self.run.found(founding).await? {
+            Ok(Some(start @ ColdStart { era, .. })) => {
+                if self.run.begin_era(start).await? {
                     log::debug!("cold start of era {} in history {:x}", era.number, era.history);
                 }
             }
@@ -115,7 +115,7 @@ impl Seeker<'_> {
         &self,
         list: &WardenList,
         answers: &[Status],
-    ) -> Result<Option<Founding>, Obstacle> {
+    ) -> Result<Option<ColdStart>, Obstacle> {
         let (census, own) = (Census { list, answers }, &self.run.address);
         if !census.is_turn_of(own)? {
             return Ok(None);
@@ -131,7 +131,7 @@ impl Seeker<'_> {
         let history = status.tip.as_ref().map_or_else(random, |tip| tip.era.history);
         answers.push(status);
         let census = Census { list, answers: &answers };
-        Ok(census.is_turn_of(own)?.then(|| Founding {
+        Ok(census.is_turn_of(own)?.then(|| ColdStart {
             era: Era { epoch: list.epoch, number, id: random(), history },
             members: census.first_members(),
             is_vouched_for: census.vouches_for_the_newest(),

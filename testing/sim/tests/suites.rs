@@ -20,8 +20,8 @@ const BY_LEASES: [&str; 1] = ["OutOfDate"];
 /// Those that need work channels. The scenes of errands must reach them.
 const BY_ERRANDS: [&str; 2] = ["ErrandAdopted", "ErrandCancelled"];
 
-/// Those that need a parcel table that grows. The scenes of annexes must reach them.
-const BY_ANNEXES: [&str; 3] = ["AnnexClosed", "AnnexClosedOnSealer", "BodyAwaited"];
+/// Those that need a parcel table that grows. The scenes of extensions must reach them.
+const BY_EXTENSIONS: [&str; 3] = ["ExtensionClosed", "ExtensionClosedOnSealer", "BodyAwaited"];
 
 /// Those that only an operator brings about.
 const BY_OPERATOR: [&str; 2] = ["JoinedTooLate", "FormatCalledOff"];
@@ -102,7 +102,7 @@ fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
         let is_left =
-            [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS, &BY_ERRANDS, &BY_ANNEXES]
+            [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS, &BY_ERRANDS, &BY_EXTENSIONS]
                 .concat()
                 .contains(&&**branch)
                 || BY_OPERATOR.contains(&&**branch)

@@ -10,7 +10,7 @@ use keelring::{
 use keelring_harness::Warden;
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
-use keelring_protocol::layout::Shelf;
+use keelring_protocol::layout::Forwarding;
 
 use crate::fixture::{self, eventually, spec, succeeds};
 
@@ -140,9 +140,9 @@ fn a_drain_takes_a_damaged_parcel_along_and_its_reads_still_fail() {
 }
 
 fn await_a_move(cluster: &Cluster) {
-    let has_moved = |shelf: &Shelf| !shelf.index.is_empty() && !shelf.is_moving;
+    let has_moved = |forwarding: &Forwarding| !forwarding.index.is_empty() && !forwarding.is_moving;
     let map = || admin::decided_settings(cluster.pool()).unwrap();
-    eventually(|| map().shelves().values().any(has_moved).then_some(()));
+    eventually(|| map().forwardings().values().any(has_moved).then_some(()));
 }
 
 /// Loses server 1 once a part has moved, and expects these bytes of server 0.

@@ -27,8 +27,8 @@ fn no_flipped_bit_in_the_parcel_table_puts_a_page_in_two_places() {
     // So many parcels make the table grow.
     let count = layout.geometry.parcel_slots + 40;
     let stored = Vec::from_iter((0..count).map(|_| job.put(b"", &[7; 9]).unwrap()));
-    let annexed = layout.annexed_slots(0..layout.geometry.annexes);
-    let slots = Vec::from_iter(layout.direct_slots().chain(annexed).map(|at| layout.slot(at)));
+    let extended = layout.extended_slots(0..layout.geometry.extensions);
+    let slots = Vec::from_iter(layout.direct_slots().chain(extended).map(|at| layout.slot(at)));
     let is_full = |at: &u64| Slot::from_word(word(pool, *at)).state == SlotState::Full;
     let sealed = Vec::from_iter(slots.into_iter().filter(is_full));
     let (freed, kept): (Vec<_>, Vec<_>) = stored.chunks_exact(2).map(|it| (it[0], it[1])).unzip();
@@ -37,7 +37,7 @@ fn no_flipped_bit_in_the_parcel_table_puts_a_page_in_two_places() {
     client.close().unwrap();
     let before = eventually(|| admin::audit(pool, 0).ok().filter(|it| it.quiet && it.held == 0));
 
-    // The first of each kind is a slot of the table itself, and the last is one of an annex.
+    // The first of each kind is a slot of the table itself, and the last is one of an extension.
     let (full, emptied): (Vec<_>, Vec<_>) = sealed.into_iter().partition(is_full);
     for address in [&full, &emptied].into_iter().flat_map(|it| [it[0], it[it.len() - 1]]) {
         for bit in 0..64 {
@@ -47,7 +47,7 @@ fn no_flipped_bit_in_the_parcel_table_puts_a_page_in_two_places() {
         }
     }
 
-    // A repair does not free the parts of an annex whose mark is garbled.
+    // A repair does not free the parts of an extension whose mark is garbled.
     for bit in [0, 7, 31] {
         flip(pool, layout.slot(layout.host(0)), bit);
         assert!(!admin::audit(pool, 0).unwrap().is_sound());

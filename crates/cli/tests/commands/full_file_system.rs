@@ -175,7 +175,8 @@ fn appends_and_repairs_go_to_the_servers_that_have_memory() {
 #[test]
 fn a_seal_whose_table_cannot_grow_is_refused_and_does_not_time_out() {
     let Some(mut server) = Cramped::start() else { return };
-    let geometry = Geometry::new(8_192).with_seats(16).with_parcel_slots(64).with_usual_annexes();
+    let geometry =
+        Geometry::new(8_192).with_seats(16).with_parcel_slots(64).with_usual_extensions();
     let _warden = warden(&server.file);
     admin::format(&server.pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
     let mut holder = Holder::new(&server.pool, "holder", 100);

@@ -85,7 +85,7 @@ fn a_teams_limit_binds_its_clients_and_their_groups_together() {
 }
 
 #[test]
-fn a_teams_saved_limit_comes_back_when_the_pool_is_founded_again() {
+fn a_teams_saved_limit_comes_back_when_the_pool_is_made_again() {
     let cluster = crate::fixture::governed(&spec(1));
     let file = cluster.pool_file();
     succeeds(&file, "limit 77 --client red-* --together");

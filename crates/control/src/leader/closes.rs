@@ -1,7 +1,7 @@
 //! Closing a group. A close is confirmed only when it would outlast the wardens' disks:
 //!
 //! - The group's shares are empty, and no longer live.
-//! - Half of the servers have its [mark](super::marks), and a map that lists the earlier groups of its name as bygone.
+//! - Half of the servers have its [mark](super::marks), and a map that lists the earlier groups of its name as outdated.
 
 use super::Leader;
 use super::groups::PATIENCE;
@@ -37,7 +37,8 @@ impl Leader {
                 for id in groups.outdated_by(&closing) {
                     let shares = groups.get(id).into_iter().flat_map(|it| it.shares.keys());
                     let servers = groups.remains_of(id).chain(shares.copied());
-                    remains.extend(servers.filter(|_| !self.map().bygones.contains_key(&id)));
+                    remains
+                        .extend(servers.filter(|_| !self.map().outdated_groups.contains_key(&id)));
                 }
                 remains.extend(unsurveyed.difference(groups.unsurveyed()));
             });

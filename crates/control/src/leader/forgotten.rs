@@ -30,7 +30,7 @@ impl Leader {
 
 fn joining(groups: &Groups) -> Option<Attendance> {
     let bare = groups.living().filter(|(_, group)| {
-        (groups.may_have_forgotten_members(group) || planted!("sleeper-keeps-later-groups"))
+        (groups.may_have_forgotten_members(group) || planted!("unknown-seat-keeps-later-groups"))
             && group.members.range(PLACEHOLDERS).next().is_none()
     });
     let bare = Vec::from_iter(bare.map(|(id, _)| id).take(GROUPS_EACH));

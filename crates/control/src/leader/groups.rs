@@ -329,7 +329,7 @@ impl Leader {
             };
             let born = id.and_then(|id| Some(groups.get(id)?.label.born));
             let unsurveyed = Vec::from_iter(self.unsurveyed_for(born));
-            Records { groups: records, unsurveyed, shelves: self.map().shelves().clone() }
+            Records { groups: records, unsurveyed, forwardings: self.map().forwardings().clone() }
         }))
     }
 }

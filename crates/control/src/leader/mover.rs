@@ -6,25 +6,25 @@
 //! | `indexes` | where the parts are that have moved |
 //! | `survey`  | finding the parts to copy, and the garbage |
 //! | `jobs`    | sharing those parts among the hosts |
-//! | `porter`  | a seat through which guests are sealed, and garbage is freed |
-//! | `guests`  | copying parts, and checking the copies |
-//! | `round`   | the steps by which guests take their sources' names |
-//! | `rebuild` | making an index again from the guests' own marks |
+//! | `copier`  | a seat through which moved parts are sealed, and garbage is freed |
+//! | `moved_parts`  | copying parts, and checking the copies |
+//! | `round`   | the steps by which moved parts take their sources' names |
+//! | `rebuild` | making an index again from the moved parts' own marks |
 //! | `fallback` | doing without a lost index in a full pool |
 //! | `scrub`   | finding the damaged copies of pairs |
 //! | `missing` | naming the copies that cannot name themselves |
 //! | `emptied` | noting which drains are complete |
 //!
-//! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
+//! A leader remembers nothing for its successor. It never uses a moved part that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
 
+mod copier;
 mod emptied;
 mod fallback;
-mod guests;
 mod indexes;
 mod jobs;
 mod missing;
-mod porter;
+mod moved_parts;
 mod rebuild;
 mod round;
 mod scrub;
@@ -41,7 +41,7 @@ use crate::state::groups::Group;
 use indexes::Indexes;
 use keelring_protocol::base::timing::RENEWAL;
 use keelring_protocol::council::Deposed;
-use keelring_protocol::layout::{GroupId, ServerState, Shelf};
+use keelring_protocol::layout::{Forwarding, GroupId, ServerState};
 use keelring_protocol::map::Command;
 use keelring_protocol::map::groups::{Change, INDEXES};
 use keelring_protocol::{Instant, planted};
@@ -55,7 +55,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// For so long after a loss, a seal that began before it may yet leave a part whose twin is lost.
 const LATE_SEALS: Duration = Duration::from_secs(90);
 
-/// The pause between two looks for guests that have been freed is so long for each guest.
+/// The pause between two looks for moved parts that have been freed is so long for each moved part.
 const PRUNE_PAUSE: Duration = Duration::from_micros(30);
 
 /// One leader's moves.
@@ -67,7 +67,7 @@ struct Mover<'a> {
     swept: BTreeSet<usize>,
     /// When a pair may last have lacked a copy.
     troubled_at: Instant,
-    /// When the next survey is due, the next that includes all pairs, and the next look for guests that have been freed.
+    /// When the next survey is due, the next that includes all pairs, and the next look for moved parts that have been freed.
     survey_at: Instant,
     pairs_at: (Instant, Duration),
     prune_at: Instant,
@@ -80,7 +80,7 @@ struct Mover<'a> {
 }
 
 impl Leader {
-    /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, shelves or draining shares.
+    /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, forwardings or draining shares.
     pub(super) async fn move_parts(&self) -> Deposed {
         let ((sight, indexes, swept), now) = (Default::default(), self.now());
         let (troubled_at, survey_at, pairs_at, prune_at) = (now, now, (now, PAUSE_MIN), now);
@@ -117,10 +117,10 @@ impl Mover<'_> {
                 self.swept.clear();
             }
             self.indexes.load(&self.sight).await;
-            self.indexes.name_guests(&self.sight).await;
+            self.indexes.name_moved_parts(&self.sight).await;
             self.rebuild_indexes().await?;
             self.survey_and_move().await?;
-            self.tidy_shelves().await?;
+            self.tidy_forwardings().await?;
             self.note_emptied().await;
         }
         if leader.now() >= self.scrub_at {
@@ -161,7 +161,7 @@ impl Mover<'_> {
         {
             self.troubled_at = now;
         }
-        if self.sight.map.shelves().is_empty()
+        if self.sight.map.forwardings().is_empty()
             && self.groups(|it| it.label.name == INDEXES).is_empty()
         {
             self.swept.extend(self.sight.conns.keys());
@@ -284,15 +284,16 @@ impl Mover<'_> {
             .await
     }
 
-    /// Keeps each index small and on good servers, and leaves no trace once the last guest has gone.
-    async fn tidy_shelves(&mut self) -> Result<(), Deposed> {
+    /// Keeps each index small and on good servers, and leaves no trace once the last moved part has gone.
+    async fn tidy_forwardings(&mut self) -> Result<(), Deposed> {
         let (leader, began) = (self.leader, self.leader.now());
         let unswept =
             BTreeSet::from_iter(self.sight.map.members().filter(|it| !self.swept.contains(it)));
-        self.change_shelves(|at, shelf| {
-            let has_strays =
-                shelf?.has_strays && unswept.contains(&at) && !planted!("strays-are-forgotten");
-            let mut next = Shelf { has_strays, ..shelf?.clone() };
+        self.change_forwardings(|at, forwarding| {
+            let has_strays = forwarding?.has_strays
+                && unswept.contains(&at)
+                && !planted!("strays-are-forgotten");
+            let mut next = Forwarding { has_strays, ..forwarding?.clone() };
             next.stray_kinds.retain(|_| has_strays);
             if next.doubted.is_empty() || leader.read_groups(|it| it.unsurveyed().contains(&at)) {
                 return Some(next);
@@ -302,13 +303,13 @@ impl Mover<'_> {
             Some(next)
         })
         .await?;
-        // Only its entry shows that a guest was on a server that is lost.
+        // Only its entry shows that a moved part was on a server that is lost.
         if began >= self.prune_at {
             let may_lack_one = |it: &Group| {
                 it.exposure.is_exposed() || it.lost_on.is_some() && !it.exposure.pairs.is_empty()
             };
             let keeps_lost =
-                !self.groups(may_lack_one).is_empty() && !planted!("lost-guest-is-forgotten");
+                !self.groups(may_lack_one).is_empty() && !planted!("lost-moved-part-is-forgotten");
             self.indexes.prune(&self.sight, keeps_lost).await;
             self.prune_at = began + PRUNE_PAUSE * self.indexes.entries() as u32;
         }
@@ -319,7 +320,7 @@ impl Mover<'_> {
             self.rewrite_at =
                 began + PAUSE_MAX / 4 * (self.indexes.outdated(&self.sight) == due).into();
         }
-        if self.sight.map.shelves().is_empty()
+        if self.sight.map.forwardings().is_empty()
             && self.sight.map.members().all(|it| self.swept.contains(&it))
         {
             for group in self.groups(|it| it.label.name == INDEXES) {

@@ -11,8 +11,8 @@
 //! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
 //! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
 //!
-//! A cold start may have [forgotten](super::forgotten) members. Each seat with a long lease is then a *sleeper*, until it has
-//! been awake or is lost. A member that reaches no warden leaves a *reminder* on its servers, which makes sleepers of all seats there.
+//! A cold start may have [forgotten](super::forgotten) members. Each seat with a long lease is then an *unknown seat*, until it has
+//! been awake or is lost. A member that reaches no warden leaves a *reminder* on its servers, which makes unknown seats of all seats there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -67,7 +67,7 @@ struct Scan {
     comebacks: Comebacks,
     words: Vec<(LeaseWord, HolderWord)>,
     /// The seats that may be forgotten members'. Each has its renewals so far.
-    sleepers: BTreeMap<usize, u8>,
+    unknown_seats: BTreeMap<usize, u8>,
     /// Whether one of those has left a reminder.
     has_reminder: bool,
 }
@@ -77,7 +77,7 @@ fn beat(word: &LeaseWord) -> (u16, u16) {
 }
 
 impl Scan {
-    fn find_sleepers(&mut self, before: Option<&Scan>, pools_lease: Duration) {
+    fn find_unknown_seats(&mut self, before: Option<&Scan>, pools_lease: Duration) {
         let reminders = |it: &Scan| it.comebacks.count / Layout::REMINDER;
         let is_new_reminder = before.is_some_and(|it| reminders(self) > reminders(it));
         self.has_reminder = is_new_reminder || before.is_some_and(|it| it.has_reminder);
@@ -85,15 +85,15 @@ impl Scan {
             let may_sleep = |&(word, holder): &(LeaseWord, HolderWord)| {
                 let is_long = holder.term(word).lease().max(pools_lease) > LEASE;
                 word.state.is_clients()
-                    && (is_new_reminder || is_long && !planted!("sleeper-misses-the-grace"))
+                    && (is_new_reminder || is_long && !planted!("unknown-seat-misses-the-grace"))
             };
             let seats = self.words.iter().enumerate().filter(|(_, it)| may_sleep(it));
-            return self.sleepers.extend(seats.map(|(seat, _)| (seat, 0)));
+            return self.unknown_seats.extend(seats.map(|(seat, _)| (seat, 0)));
         };
-        self.sleepers.extend(before.sleepers.iter().filter_map(|(&seat, &renewals)| {
-            let ((word, holder), (was, sleeper)) = (self.words.get(seat)?, before.words[seat]);
+        self.unknown_seats.extend(before.unknown_seats.iter().filter_map(|(&seat, &renewals)| {
+            let ((word, holder), (was, unknown_seat)) = (self.words.get(seat)?, before.words[seat]);
             let renewals = renewals + u8::from(beat(word) != beat(&was));
-            let stays = word.state.is_clients() && holder.client() == sleeper.client();
+            let stays = word.state.is_clients() && holder.client() == unknown_seat.client();
             (stays && renewals < SCANS_AWAKE).then_some((seat, renewals))
         }));
     }
@@ -155,7 +155,7 @@ impl Presence {
         let is_waiting = groups.placeholders().next().is_some();
         let is_cold = is_waiting || groups.grace() > self.counted.1;
         map.members().any(|at| match self.fresh_scan(at, now) {
-            Some(scan) => !scan.sleepers.is_empty() && (is_cold || scan.has_reminder),
+            Some(scan) => !scan.unknown_seats.is_empty() && (is_cold || scan.has_reminder),
             None => {
                 is_cold
                     && (is_waiting || age > SCAN_AGE_MAX)
@@ -182,9 +182,9 @@ impl Presence {
             }
         }
         let mut scan =
-            Scan { at: now, comebacks, words, sleepers: BTreeMap::new(), has_reminder: false };
+            Scan { at: now, comebacks, words, unknown_seats: BTreeMap::new(), has_reminder: false };
         let before = self.scans.remove(&server);
-        scan.find_sleepers(before.as_ref(), conn.layout.geometry.lease);
+        scan.find_unknown_seats(before.as_ref(), conn.layout.geometry.lease);
         let before = before.map(|it| it.words).unwrap_or_default();
         let here = ServerSet::only(server);
         for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {

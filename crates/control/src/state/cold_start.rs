@@ -52,7 +52,7 @@ impl State {
             geometries.into_iter().for_each(|(server, it)| _ = self.geometries.insert(server, it));
             self.groups.import(groups);
             self.begin(era, Revision::default());
-            self.list_bygones();
+            self.list_outdated_groups();
         } else if self.map.is_foreign_to(&map) {
             return Err("the wardens have another pool; start them on empty directories".into());
         }

@@ -27,8 +27,8 @@ use rows::{Row, Rows, Table};
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: u64 = 4096;
 
-/// How many bygone groups the map lists, so that they leave room for operators' commands.
-const BYGONES_MAX: usize = 1024;
+/// How many outdated groups the map lists, so that they leave room for operators' commands.
+const OUTDATED_GROUPS_MAX: usize = 1024;
 
 /// The tables of the groups have the numbers from this on.
 const FIRST_OF_GROUPS: u8 = 64;
@@ -142,7 +142,7 @@ impl State {
         } else if let Command::Groups(change) = command {
             let before = (self.groups.decided(), self.map.revision());
             self.groups.apply(change, &self.map, LEASE);
-            self.list_bygones();
+            self.list_outdated_groups();
             if before != (self.groups.decided(), self.map.revision()) {
                 self.lineage.decide_in(self.lineage.tip.era);
             }
@@ -200,14 +200,16 @@ impl State {
             self.groups.doubt_names(server);
         }
         *self.map = next;
-        self.list_bygones();
+        self.list_outdated_groups();
     }
 
-    /// Gives the map the bygone groups, if they fit. No close is confirmed that needs one which the map lacks.
-    fn list_bygones(&mut self) {
-        let bygones = self.groups.bygones();
-        if *bygones != self.map.bygones && bygones.len() <= BYGONES_MAX {
-            let next = Map { bygones: bygones.clone(), ..self.next_map() };
+    /// Gives the map the outdated groups, if they fit. No close is confirmed that needs one which the map lacks.
+    fn list_outdated_groups(&mut self) {
+        let outdated_groups = self.groups.outdated_groups();
+        if *outdated_groups != self.map.outdated_groups
+            && outdated_groups.len() <= OUTDATED_GROUPS_MAX
+        {
+            let next = Map { outdated_groups: outdated_groups.clone(), ..self.next_map() };
             if next.expect_room().is_ok() {
                 *self.map = next;
             }

@@ -62,7 +62,7 @@ fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
 #[test]
 fn no_put_fails_at_a_full_table_while_another_has_room() {
     const SLOTS: u32 = 8;
-    let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
+    let geometry = Geometry { parcel_slots: SLOTS, extensions: 0, ..small(4096) };
     let fixture = Fixture::with_warden(3, geometry);
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
@@ -77,7 +77,7 @@ fn no_put_fails_at_a_full_table_while_another_has_room() {
 #[test]
 fn no_put_fails_at_full_tables_while_an_unused_server_has_room() {
     const SLOTS: u32 = 8;
-    let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
+    let geometry = Geometry { parcel_slots: SLOTS, extensions: 0, ..small(4096) };
     let fixture = Fixture::with_warden(12, geometry);
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
@@ -89,7 +89,7 @@ fn no_put_fails_at_full_tables_while_an_unused_server_has_room() {
 
 #[test]
 fn no_writer_fails_at_a_full_table_while_another_has_room() {
-    let geometry = Geometry { parcel_slots: 8, annexes: 0, ..small(4096) };
+    let geometry = Geometry { parcel_slots: 8, extensions: 0, ..small(4096) };
     let fixture = Fixture::with_warden(3, geometry);
     let (client, bytes) = (fixture.client(), noise((2 << 20) + 100));
     let group = client.join_group("job", HOUR).unwrap();

@@ -59,7 +59,7 @@ pub struct Audit {
     #[serde(rename = "damaged_seats")]
     pub corrupt_seats: Vec<u16>,
     /// Slots with a committed move that nobody will finish, because its generation is closed, and
-    /// slots with a part that nobody will free, because its group is no more or its annex is closed.
+    /// slots with a part that nobody will free, because its group is no more or its extension is closed.
     pub orphaned_slots: Vec<u32>,
 }
 
@@ -139,7 +139,7 @@ pub(super) async fn audit_renewing(
     let (batches, parts) = stocked.split_at(stocked.partition_point(|at| at.slot < layout.slots()));
     count.batches(conn, batches, &mut renew_or_yield).await?;
     count.parts(conn, parts, &mut renew_or_yield).await?;
-    let end = layout.annexed_slots(0..conn.read_extent("audit").await?.used(layout)).end;
+    let end = layout.extended_slots(0..conn.read_extent("audit").await?.used(layout)).end;
     count.audit.orphaned_slots.extend(parts.iter().map(|at| at.slot).filter(|&slot| slot >= end));
 
     let Count { mut audit, seen, .. } = count;
@@ -158,18 +158,18 @@ pub(super) async fn audit_renewing(
     Ok(audit)
 }
 
-/// Reads the slots of the ring and of the table, and each annexed slot that has ever been used.
+/// Reads the slots of the ring and of the table, and each extended slot that has ever been used.
 pub(super) async fn read_all_slots(
     conn: &Connection,
     step: &'static str,
     renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
 ) -> Result<Vec<SlotRef>, Fault> {
     let mut slots = conn.read_slots(step, 0..conn.layout.all_slots()).await?;
-    if let annexes @ 1.. = conn.layout.geometry.annexes
+    if let extensions @ 1.. = conn.layout.geometry.extensions
         && conn.groups_used() > 0
     {
         renew_or_yield().await?;
-        slots.extend(conn.read_annexes(step, annexes, |word| word.word() != 0).await?.slots);
+        slots.extend(conn.read_extensions(step, extensions, |word| word.word() != 0).await?.slots);
     }
     Ok(slots)
 }

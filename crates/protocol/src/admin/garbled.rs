@@ -2,7 +2,7 @@
 //!
 //! | A garbled word of | becomes |
 //! |---|---|
-//! | an annex's host | its mark again |
+//! | an extension's host | its mark again |
 //! | a sealed part | FULL again, under the stamp that the part's checksum confirms |
 //! | any other slot | EMPTY |
 //! | a segment | free |

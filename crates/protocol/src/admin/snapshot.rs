@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::client::parcels::{Place, read_labels, read_places};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, LeaseWord, LevelWord,
-    OwnerTag, Part, SeatState, ServerState, Slot, SlotState,
+    ClientId, ClientInfo, EXTENSION_LEN, Geometry, GroupId, GroupState, Label, LeaseWord,
+    LevelWord, OwnerTag, Part, SeatState, ServerState, Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -113,16 +113,16 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let table = (0..).zip(slots.clone()).skip(layout.slots() as usize);
     let table = table.filter(|(_, word)| word.state != SlotState::Empty);
     let mut table: Vec<_> = table.map(|(slot, word)| SlotRef { slot, word }).collect();
-    let (mut annexed, mut parcel_slots) = (Vec::new(), geometry.parts_max());
+    let (mut extended, mut parcel_slots) = (Vec::new(), geometry.parts_max());
     if conn.groups_used() > 0 {
-        annexed = conn.read_annexed("survey", |word| word.state != SlotState::Empty).await?;
-        // After an upgrade, old parts may lie where annexes would be.
-        let marked = conn.read_marks("survey", geometry.annexes).await?.len() as u32;
-        parcel_slots -= ANNEX_LEN * (geometry.annexes - marked);
+        extended = conn.read_extended("survey", |word| word.state != SlotState::Empty).await?;
+        // After an upgrade, old parts may lie where extensions would be.
+        let marked = conn.read_marks("survey", geometry.extensions).await?.len() as u32;
+        parcel_slots -= EXTENSION_LEN * (geometry.extensions - marked);
         parcel_slots += table.iter().filter(|at| at.slot >= layout.host(0)).count() as u32;
     }
-    table.extend(&annexed);
-    let slots = slots.chain(annexed.iter().map(|at| at.word));
+    table.extend(&extended);
+    let slots = slots.chain(extended.iter().map(|at| at.word));
     let groups = groups(conn, &table).await?;
     let sealed = groups.iter().map(|group| group.pages).sum();
     let held = seats.iter().map(|seat| seat.held).sum();
@@ -208,7 +208,7 @@ async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapsho
     let ending = table.iter().filter(|at| left.contains_key(&at.word.stamp.group()));
     for slots in Vec::from_iter(ending.copied()).chunks(CHUNK / Part::LEN) {
         for (at, part) in slots.iter().zip(conn.read_parts("survey", slots).await?) {
-            let body = u64::from(conn.layout.is_annexed(at.slot));
+            let body = u64::from(conn.layout.is_extended(at.slot));
             let pages = part.map_or(0, |part| part.pages.len() as u64 + body);
             *left.entry(at.word.stamp.group()).or_default() += pages;
         }

@@ -158,12 +158,12 @@ branches! {
     SealedTooLate,
     /// A sealer found no empty slot.
     TableFull,
-    /// A sealer found its annex closed, after it had claimed its slots.
-    AnnexClosedOnSealer,
-    /// A sealer had no page at hand for the body of an annexed part.
+    /// A sealer found its extension closed, after it had claimed its slots.
+    ExtensionClosedOnSealer,
+    /// A sealer had no page at hand for the body of an extended part.
     BodyAwaited,
-    /// A reader of the parcel table spared later readers some annexes.
-    AnnexClosed,
+    /// A reader of the parcel table spared later readers some extensions.
+    ExtensionClosed,
     /// A sealer freed the parts of a parcel that it could not complete.
     SealRolledBack,
     /// A freer had to wait for another's claim.

@@ -36,8 +36,8 @@ pub struct SeenGroups {
     /// The one turn of these lets a task list a large group. Lists that took their steps together
     /// would all end, or all be dropped, at once, and that would hold up the thread for seconds.
     pub listers: Rc<Turns>,
-    /// The annex in which a seal last found empty slots.
-    pub annex: Cell<Option<u32>>,
+    /// The extension in which a seal last found empty slots.
+    pub extension: Cell<Option<u32>>,
     /// The empty slots that the last search of a seal has left over.
     pub vacancies: RefCell<Vec<(u32, Slot)>>,
     /// The places in which this session has found a move that was cut off.
@@ -51,7 +51,7 @@ impl SeenGroups {
             changed: Notify::default(),
             borrowers: Turns::new(BORROWED_SEATS_MAX),
             listers: Turns::new(1),
-            annex: Cell::new(None),
+            extension: Cell::new(None),
             vacancies: RefCell::default(),
             recounts: Recounts::default(),
         }

@@ -12,7 +12,7 @@ pub struct ClientId(pub u64);
 
 impl ClientId {
     /// The id under which any warden moves parcels. Its other work and an operator's commands have the id zero.
-    pub const MOVER: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
+    pub const MOVER: ClientId = ClientId(u64::from_le_bytes(*b"copier\0\0"));
 }
 
 impl std::fmt::Display for ClientId {

@@ -10,11 +10,11 @@ use crate::base::timing::{DEFAULT_LEASE, LEASE, QUARANTINE};
 /// The size of a page in bytes.
 pub const PAGE_SIZE: usize = 4096;
 
-/// The number of slots in an annex of the parcel table.
-pub(crate) const ANNEX_LEN: u32 = 160;
+/// The number of slots in an extension of the parcel table.
+pub(crate) const EXTENSION_LEN: u32 = 160;
 
-/// The most annexes that a table can have.
-pub(super) const ANNEXES_MAX: u32 = (1 << 20) - 1;
+/// The most extensions that a table can have.
+pub(super) const EXTENSIONS_MAX: u32 = (1 << 20) - 1;
 
 /// The shape of one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +32,10 @@ pub struct Geometry {
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each 512 KiB or part of that, on each server.
     pub parcel_slots: u32,
-    /// How far the parcel table can grow. An annex takes the place of two slots, and has 160 slots
+    /// How far the parcel table can grow. An extension takes the place of two slots, and has 160 slots
     /// whose parts each need one more page.
-    pub annexes: u32,
+    #[serde(rename = "annexes")]
+    pub extensions: u32,
     /// How long a client keeps its pages when it neither renews nor pleads, and is not known to have ended.
     pub lease: Duration,
     /// For how long memory is left unused while a fenced client's WRITE could still hit it.
@@ -71,14 +72,14 @@ impl Geometry {
             lanes: 8,
             seats: 4096 + 1,
             segment_len: 8192,
-            // A slot for each MiB, and many for small parcels. Annexes supply the rest.
+            // A slot for each MiB, and many for small parcels. Extensions supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
-            annexes: 0,
+            extensions: 0,
             lease: DEFAULT_LEASE,
             quarantine: QUARANTINE,
             frame: None,
         }
-        .with_usual_annexes()
+        .with_usual_extensions()
     }
 
     /// The textbook ring: one lane, and one page id a slot.
@@ -109,17 +110,20 @@ impl Geometry {
 
     /// This geometry with a parcel table of a fixed size.
     pub fn with_parcel_slots(self, parcel_slots: u32) -> Geometry {
-        Geometry { parcel_slots, annexes: 0, ..self }
+        Geometry { parcel_slots, extensions: 0, ..self }
     }
 
     /// This geometry with a parcel table that can grow to a slot for about every six pages.
-    pub fn with_usual_annexes(self) -> Geometry {
-        Geometry { annexes: self.pages.div_ceil(6 * ANNEX_LEN).min(self.parcel_slots / 4), ..self }
+    pub fn with_usual_extensions(self) -> Geometry {
+        Geometry {
+            extensions: self.pages.div_ceil(6 * EXTENSION_LEN).min(self.parcel_slots / 4),
+            ..self
+        }
     }
 
     /// The most parts that the parcel table has room for, once it has grown.
     pub fn parts_max(&self) -> u32 {
-        self.parcel_slots + (ANNEX_LEN - 2) * self.annexes
+        self.parcel_slots + (EXTENSION_LEN - 2) * self.extensions
     }
 
     /// This geometry with another length of lease.
@@ -143,7 +147,12 @@ impl Geometry {
             ("seats", self.client_seats(), 1, Self::SEATS_MAX - 1),
             ("segment length", self.segment_len, 256, 1 << 16),
             ("parcel slots", self.parcel_slots, 0, 1 << 24),
-            ("annexes", self.annexes, 0, ANNEXES_MAX.min(self.parcel_slots.saturating_sub(1) / 2)),
+            (
+                "extensions",
+                self.extensions,
+                0,
+                EXTENSIONS_MAX.min(self.parcel_slots.saturating_sub(1) / 2),
+            ),
             ("lease in ms", millis(self.lease), millis(LEASE), day),
             ("quarantine in ms", millis(self.quarantine), millis(LEASE), day),
         ];
@@ -165,7 +174,7 @@ impl Geometry {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let [lease, quarantine] = [self.lease, self.quarantine].map(|it| it.as_millis() as u32);
         put_ids(out, &[self.pages, self.batch, self.lanes, self.seats, self.segment_len]);
-        put_ids(out, &[self.parcel_slots, self.annexes, lease, quarantine]);
+        put_ids(out, &[self.parcel_slots, self.extensions, lease, quarantine]);
         let Frame { slots, client_groups, parts, pages } = self.frame.unwrap_or_default();
         put_ids(out, &[slots, client_groups]);
         out.extend([parts, pages].map(u64::to_le_bytes).as_flattened());
@@ -180,7 +189,7 @@ impl Geometry {
             seats: reader.u32()?,
             segment_len: reader.u32()?,
             parcel_slots: reader.u32()?,
-            annexes: reader.u32()?,
+            extensions: reader.u32()?,
             lease: Duration::from_millis(reader.u32()?.into()),
             quarantine: Duration::from_millis(reader.u32()?.into()),
             frame: Some(Frame {

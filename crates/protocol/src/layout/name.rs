@@ -86,7 +86,7 @@ impl Spot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name {
     /// The number of the server on which it was first sealed.
-    pub shelf: u16,
+    pub forwarding: u16,
     /// Its parcel's nonce.
     pub nonce: u64,
     /// [`ROOT`](Self::ROOT), or its number if it has a twin, or else the slot in which it was first sealed.

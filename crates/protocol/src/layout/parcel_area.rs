@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Label, Layout, Part, share};
 
 impl Layout {
-    /// The slots of the parcel table, which follow the ring's. Those of its annexes follow these.
+    /// The slots of the parcel table, which follow the ring's. Those of its extensions follow these.
     pub fn table(&self) -> Range<u32> {
         self.slots()..self.all_slots()
     }
@@ -15,7 +15,7 @@ impl Layout {
         self.slots() + self.geometry.parcel_slots
     }
 
-    /// The address of the body of a slot of the parcel table. An annexed slot needs [`part_at`](Self::part_at).
+    /// The address of the body of a slot of the parcel table. An extended slot needs [`part_at`](Self::part_at).
     pub fn part(&self, slot: u32) -> u64 {
         assert!(slot <= self.all_slots(), "the body of slot {slot} lies in a page");
         self.parts + Part::LEN as u64 * u64::from(slot - self.slots())

@@ -5,7 +5,7 @@
 //! flags u8, key length u8, runs u16, links u16, pages u16
 //! pair     if it has a twin: number u32, the twin's slot u32, a checksum of that u32, and
 //!          (server u16, format u16) of the twin and of the second root
-//! birth    if it is a guest: server u16, format u16, slot u32, stamp u32
+//! birth    if it is a moved part: server u16, format u16, slot u32, stamp u32
 //! origin   unless it is a single root: sealer u64, format u64, revision u64, server u8
 //! key      if it is a root
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
@@ -31,7 +31,7 @@ const LINK_LEN: usize = 10;
 const ROOT: u8 = 1;
 const WIDE: u8 = 2;
 const PAIR: u8 = 4;
-const GUEST: u8 = 8;
+const MOVED_PART: u8 = 8;
 const SUMS: u8 = 16;
 
 /// The word with the twin's slot. A CAS may change it, so the body's checksum leaves it out.
@@ -44,7 +44,7 @@ const ENTRY_BITS: u32 = 14;
 /// The bits of the checksum that are flipped in a root that [is abandoned](Part::is_abandoned).
 const ABANDONED: u32 = 0x5a3c_96e1;
 
-/// Those that are flipped in a guest that [is named](Part::is_named).
+/// Those that are flipped in a moved part that [is named](Part::is_named).
 const NAMED: u32 = 0xc369_2d87;
 
 impl Stamp {
@@ -181,7 +181,7 @@ impl Head {
             let second_root = Spot::on(reader.u16()?, reader.u16()?);
             head.pair = Some(Pair { number, twin, second_root });
         }
-        if flags & GUEST != 0 {
+        if flags & MOVED_PART != 0 {
             head.birth = Some(Spot::decode(&mut reader)?);
         }
         let start = body.len() - reader.0.len();
@@ -197,13 +197,13 @@ impl Head {
     pub fn name(&self, here: Spot) -> Name {
         let Link { server, slot, .. } = self.birth.unwrap_or(here).link;
         let piece = if self.is_root { Name::ROOT } else { self.pair.map_or(slot, |it| it.number) };
-        Name { shelf: server, nonce: self.nonce, piece }
+        Name { forwarding: server, nonce: self.nonce, piece }
     }
 
     /// The name of its twin.
     pub fn twin(&self) -> Option<Name> {
         let twin = self.pair?.twin;
-        Some(Name { shelf: twin.link.server, ..self.name(twin) })
+        Some(Name { forwarding: twin.link.server, ..self.name(twin) })
     }
 
     /// Whether this is a second root that has not been told of the first.
@@ -225,11 +225,11 @@ pub struct Part {
     pub origin: Option<SealedBy>,
     /// Its other copy.
     pub pair: Option<Pair>,
-    /// Where it was first sealed, if it is a *guest*, which the wardens have put here.
+    /// Where it was first sealed, if it is a *moved part*, which the wardens have put here.
     pub birth: Option<Spot>,
     /// Whether somebody has begun to free this root's parcel.
     pub is_abandoned: bool,
-    /// Whether a committed index has led to this guest.
+    /// Whether a committed index has led to this moved part.
     pub is_named: bool,
     /// Further parts.
     pub links: Vec<Link>,
@@ -267,7 +267,7 @@ impl Part {
         first_word ^ u64::from(ABANDONED)
     }
 
-    /// What the first word of a guest's body becomes when the guest is named.
+    /// What the first word of a moved part's body becomes when the moved part is named.
     pub fn named(first_word: u64) -> u64 {
         first_word ^ u64::from(NAMED)
     }
@@ -279,15 +279,15 @@ impl Part {
         Head { nonce, len, is_root, has_links, origin, pair, birth }
     }
 
-    /// The guest that replaces this copy, which lies `here`. Only a root of format 7 can lack the room
+    /// The moved part that replaces this copy, which lies `here`. Only a root of format 7 can lack the room
     /// for that, if it has over 130 links and a long key.
-    pub fn as_guest(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
+    pub fn as_moved_part(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
         let birth = self.birth.or(Some(here));
-        let guest = Part { birth, pages, is_named: false, ..self.clone() };
-        (guest.encode().len() <= Part::LEN).then_some(guest)
+        let moved_part = Part { birth, pages, is_named: false, ..self.clone() };
+        (moved_part.encode().len() <= Part::LEN).then_some(moved_part)
     }
 
-    /// The guest that replaces the twin of this copy, if it has one.
+    /// The moved part that replaces the twin of this copy, if it has one.
     pub fn as_twin(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
         let (pair, own) = (self.pair?, self.birth.unwrap_or(here));
         let twin = Spot::on(own.link.server, own.format).at(own.link.slot);
@@ -306,7 +306,7 @@ impl Part {
         let flags = (ROOT * u8::from(self.key.is_some()))
             | (WIDE * u8::from(is_wide))
             | (PAIR * u8::from(self.pair.is_some()))
-            | (GUEST * u8::from(self.birth.is_some()))
+            | (MOVED_PART * u8::from(self.birth.is_some()))
             | (SUMS * u8::from(!self.sums.is_empty()));
         let mut body = vec![0; 4];
         body.extend([self.nonce, self.len].map(u64::to_le_bytes).as_flattened());
@@ -478,8 +478,9 @@ mod tests {
             ..Part::new(1, 2, &[second.link; Part::LINKS_MAX])
         };
         let (own, twin) = (root.head().name(first), root.head().twin().unwrap());
-        let [guest, mended] = [Part::as_guest, Part::as_twin].map(|it| it(&root, first, vec![]));
-        for (part, names) in [(guest.unwrap(), (own, twin)), (mended.unwrap(), (twin, own))] {
+        let [moved_part, mended] =
+            [Part::as_moved_part, Part::as_twin].map(|it| it(&root, first, vec![]));
+        for (part, names) in [(moved_part.unwrap(), (own, twin)), (mended.unwrap(), (twin, own))] {
             let mut body = layout.encode_part(3, Stamp::new(9), &part);
             let head = Head::decode(&body[..Head::LEN]);
             assert_eq!((head.name(far), head.twin().unwrap()), names);

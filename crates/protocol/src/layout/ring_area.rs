@@ -48,8 +48,8 @@ impl Layout {
 
     /// The address of a slot's word.
     pub fn slot(&self, slot: u32) -> u64 {
-        match self.is_annexed(slot) {
-            true => self.annexed_word(slot),
+        match self.is_extended(slot) {
+            true => self.extended_word(slot),
             false => self.slot_words + 8 * u64::from(slot),
         }
     }

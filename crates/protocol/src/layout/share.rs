@@ -27,7 +27,7 @@ impl GroupId {
 }
 
 /// The groups to which their names never lead again, and whether each has ended.
-pub type Bygones = BTreeMap<GroupId, bool>;
+pub type OutdatedGroups = BTreeMap<GroupId, bool>;
 
 /// Where a group's share of a server is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ impl Seat {
 
 /// The CASes that a dead client may have left undone, behind these committed moves.
 pub(super) async fn left_by(conn: &Connection, moves: &[SlotRef]) -> Result<Vec<CasOp>, Fault> {
-    let is_free = |at: &SlotRef| conn.layout.is_annexed(at.slot) && !at.word.is_filling();
+    let is_free = |at: &SlotRef| conn.layout.is_extended(at.slot) && !at.word.is_filling();
     let frees = Vec::from_iter(moves.iter().copied().filter(is_free));
     if frees.is_empty() {
         return Ok(Vec::new());

@@ -77,10 +77,11 @@ impl Map {
                 }
             }
             Command::Silent { ref servers } => self.silent.clone_from(servers),
-            Command::Shelve { ref changes } => {
-                for (number, shelf) in changes {
-                    self.shelves.remove(number);
-                    self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
+            Command::Forward { ref changes } => {
+                for (number, forwarding) in changes {
+                    self.forwardings.remove(number);
+                    self.forwardings
+                        .extend(forwarding.clone().map(|forwarding| (*number, forwarding)));
                 }
             }
             Command::Supersede { original } => self.supersede(original),
@@ -164,8 +165,8 @@ impl Map {
                 self.servers.insert(server, entry.clone());
             }
         }
-        for (number, shelf) in &forgotten.shelves {
-            self.shelves.entry(*number).or_insert_with(|| shelf.clone());
+        for (number, forwarding) in &forgotten.forwardings {
+            self.forwardings.entry(*number).or_insert_with(|| forwarding.clone());
         }
         forgotten.evictions.clients().for_each(|client| self.evictions.add(client));
         self.level = self.level.max(forgotten.level);

@@ -1,6 +1,6 @@
 //! The bytes of one copy of the map: an index, and the sections that the index describes.
 //!
-//! The first section has the limits, the second the evictions, the third the shelves, and each further one 32 servers. A
+//! The first section has the limits, the second the evictions, the third the forwardings, and each further one 32 servers. A
 //! reader fetches only the sections whose digests are new to it, so a change costs it about as much
 //! in a large pool as in a small one.
 
@@ -72,8 +72,9 @@ impl Map {
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        let shelves = encode(&(&self.shelves, &self.silent, &self.bygones, &self.superseded));
-        [rules, encode(&self.evictions), shelves].into_iter().chain(servers).collect()
+        let forwardings =
+            encode(&(&self.forwardings, &self.silent, &self.outdated_groups, &self.superseded));
+        [rules, encode(&self.evictions), forwardings].into_iter().chain(servers).collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -89,11 +90,11 @@ impl Map {
     /// `None` unless these are the sections of a map that has this index.
     pub fn decode(index: &Index, sections: &[&[u8]]) -> Option<Map> {
         let is_whole = sections.iter().enumerate().all(|(at, bytes)| index.describes(at, bytes));
-        let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
+        let ([rules, evictions, forwardings, blocks @ ..], true) = (sections, is_whole) else {
             return None;
         };
         let (level, pool_id, key_reload, reserved, limits, teams, wardens) = decode(rules)?;
-        let (shelves, silent, bygones, superseded) = decode(shelves)?;
+        let (forwardings, silent, outdated_groups, superseded) = decode(forwardings)?;
         let mut servers = BTreeMap::new();
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
@@ -109,9 +110,9 @@ impl Map {
             limits,
             teams,
             evictions,
-            shelves,
+            forwardings,
             silent,
-            bygones,
+            outdated_groups,
             key_reload,
             superseded,
             level,

@@ -9,7 +9,7 @@ use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
 
-use crate::layout::{Geometry, Shelf};
+use crate::layout::{Forwarding, Geometry};
 
 /// A command, with a random number by which a repeat of it is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,8 +61,8 @@ pub enum Command {
     TeamLimit { pattern: String, pages: Option<u64> },
     /// Records how many pages some teams have.
     TeamUse { counts: Vec<(String, u64)> },
-    /// Replaces or drops the shelves of some servers' numbers.
-    Shelve { changes: Vec<(usize, Option<Shelf>)> },
+    /// Replaces or drops the forwardings of some servers' numbers.
+    Forward { changes: Vec<(usize, Option<Forwarding>)> },
     /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
     Ran { server: usize, run: u64, after: Option<u64> },
     /// Names the servers whose copies of pairs are replaced. No other stays covered.

@@ -11,7 +11,7 @@ use super::servers::{Entry, FormatRecord, Revision};
 use super::teams::{Team, Teams};
 use super::view::Map;
 use crate::council::WardenList;
-use crate::layout::{Bygones, ClientId, ServerState, Shelves};
+use crate::layout::{ClientId, Forwardings, OutdatedGroups, ServerState};
 
 /// The fields of a [`Map`].
 pub struct ImportedMap {
@@ -25,9 +25,9 @@ pub struct ImportedMap {
     pub teams: BTreeMap<String, (u64, u64)>,
     /// The evicted clients, oldest first, and how many earlier ones were forgotten.
     pub evictions: (Vec<ClientId>, u64),
-    pub shelves: Shelves,
+    pub forwardings: Forwardings,
     pub silent: BTreeSet<usize>,
-    pub bygones: Bygones,
+    pub outdated_groups: OutdatedGroups,
     pub key_reload: Revision,
     pub superseded: Vec<RegionRun>,
     pub wardens: WardenList,
@@ -62,9 +62,9 @@ impl From<ImportedMap> for Map {
             limits: Limits(it.limits),
             teams: Teams(teams.collect()),
             evictions: Default::default(),
-            shelves: it.shelves,
+            forwardings: it.forwardings,
             silent: it.silent,
-            bygones: it.bygones,
+            outdated_groups: it.outdated_groups,
             key_reload: it.key_reload,
             superseded: it.superseded,
             level: Level::NEWEST.0,

@@ -50,7 +50,7 @@ pub struct Entry {
     pub address: String,
     /// Empty unless an operator has declared one.
     pub rack: String,
-    /// The map's revision when the machine joined. It is zero for a founding server.
+    /// The map's revision when the machine joined. It is zero for one of the first servers.
     pub added: Revision,
     /// The map's revision when `state` was last changed.
     pub revised: Revision,
@@ -67,7 +67,7 @@ pub fn machine_at(address: &str) -> u32 {
     address.bytes().fold(0x811c_9dc5, step).max(1)
 }
 
-/// What a pool file says of a server that joined after the founding.
+/// What a pool file says of a server that joined after the first format.
 #[doc(hidden)]
 #[derive(Clone, Copy, Debug)]
 pub struct AddedServer {

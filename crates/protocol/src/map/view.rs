@@ -10,7 +10,7 @@ use super::servers::{
     ADDRESS_LEN_MAX, AddedServers, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY,
 };
 use super::teams::{Team, Teams};
-use crate::layout::{Bygones, ClientId, ServerState, SettingsWord, Shelves};
+use crate::layout::{ClientId, Forwardings, OutdatedGroups, ServerState, SettingsWord};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
@@ -20,8 +20,8 @@ const ROOM: usize = SettingsWord::BUFFER_LEN
     - 8 * EVICTIONS_MAX
     - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
 
-/// The most bytes that a shelf takes in a copy, apart from its doubts.
-const SHELF_LEN: usize = 104;
+/// The most bytes that a forwarding takes in a copy, apart from its doubts.
+const FORWARDING_LEN: usize = 104;
 
 /// So many low bits of a revision count the commands since the last cold start.
 pub(super) const COMMAND_BITS: u32 = 32;
@@ -47,11 +47,11 @@ pub struct Map {
     #[doc(hidden)]
     pub evictions: Evictions,
     #[doc(hidden)]
-    pub shelves: Shelves,
+    pub forwardings: Forwardings,
     /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
     pub silent: BTreeSet<usize>,
     #[doc(hidden)]
-    pub bygones: Bygones,
+    pub outdated_groups: OutdatedGroups,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub key_reload: Revision,
 
@@ -116,8 +116,8 @@ impl Map {
 
     /// Where the parts are that have moved, by the number of the server on which they were first sealed.
     #[doc(hidden)]
-    pub fn shelves(&self) -> &Shelves {
-        &self.shelves
+    pub fn forwardings(&self) -> &Forwardings {
+        &self.forwardings
     }
 
     /// The numbers of the pool's servers, lending or draining.
@@ -125,12 +125,12 @@ impl Map {
         self.servers.keys().copied().filter(|&server| self.lists(server))
     }
 
-    /// The members that joined the pool after the pool was founded.
+    /// The members that joined the pool after the pool was made.
     pub fn added(&self) -> BTreeSet<usize> {
         self.members().filter(|&server| self.was_added(server)).collect()
     }
 
-    /// Whether any server has had this number since the pool was founded.
+    /// Whether any server has had this number since the pool was made.
     pub fn has_heard_of(&self, server: usize) -> bool {
         self.servers.contains_key(&server)
     }
@@ -166,7 +166,7 @@ impl Map {
     }
 
     /// The members' addresses, by server number. A number that no member has gets an empty address.
-    /// The pool file gives the route to each founding server, and all addresses until there is a list.
+    /// The pool file gives the route to each of the first servers, and all addresses until there is a list.
     #[doc(hidden)]
     pub fn addresses(&self, file: &[String]) -> Vec<String> {
         self.routes(file, &AddedServers::new())
@@ -186,7 +186,7 @@ impl Map {
         (0..last.map_or(0, |last| last + 1)).map(|server| address(server).into()).collect()
     }
 
-    /// Whether a pool file's server has never been in this founding. An `added` one is known by its machine too.
+    /// Whether a pool file's server has never been in this history. An `added` one is known by its machine too.
     #[doc(hidden)]
     pub fn is_stranger(&self, server: usize, added: Option<u32>) -> bool {
         !self.has_heard_of(server) || added.is_some_and(|machine| !self.has_had(server, machine))
@@ -213,13 +213,13 @@ impl Map {
 
 /// Which of two maps is the pool's.
 impl Map {
-    /// An empty map of this founding.
+    /// An empty map of this history.
     #[doc(hidden)]
     pub fn of_history(history: u64) -> Map {
         Map { history, ..Map::default() }
     }
 
-    /// Whether the two belong to different foundings, and so know nothing of each other.
+    /// Whether the two belong to different histories, and so know nothing of each other.
     #[doc(hidden)]
     pub fn is_foreign_to(&self, other: &Map) -> bool {
         let is_of_a_pool = |map: &Map| map.history != 0 || map.has_servers();
@@ -246,7 +246,7 @@ impl Map {
         self.admit_format(conn.server, conn.standing.history, &FormatRecord::of(conn))
     }
 
-    /// The same, for a format whose header names this founding.
+    /// The same, for a format whose header names this history.
     pub fn admit_format(
         &self,
         server: usize,
@@ -307,7 +307,7 @@ impl Map {
         self.servers.get(&server).is_some_and(|entry| entry.state != ServerState::Removed)
     }
 
-    /// Whether this machine is known to have had this number since the pool was founded.
+    /// Whether this machine is known to have had this number since the pool was made.
     pub fn has_had(&self, server: usize, machine: u32) -> bool {
         self.servers.get(&server).is_some_and(|it| it.machines().any(|it| it == machine))
     }
@@ -324,7 +324,7 @@ impl Map {
             .any(|it| has_left(it) || may_follow(it) || !it.earlier_machines.is_empty())
     }
 
-    /// Whether the server joined the pool after the pool was founded.
+    /// Whether the server joined the pool after the pool was made.
     pub fn was_added(&self, server: usize) -> bool {
         self.added_at(server) > Revision::default()
     }
@@ -403,8 +403,12 @@ impl Map {
         let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
         (servers.chain(reserved).chain(limits).sum::<usize>()
-            + self.shelves.values().map(|it| SHELF_LEN + 8 * it.doubted.len()).sum::<usize>()
-            + 8 * self.bygones.len()
+            + self
+                .forwardings
+                .values()
+                .map(|it| FORWARDING_LEN + 8 * it.doubted.len())
+                .sum::<usize>()
+            + 8 * self.outdated_groups.len()
             + 2 * self.silent.len()
             + super::RegionRun::LEN * self.superseded.len()
             <= ROOM)

@@ -1,8 +1,8 @@
-//! Reading the parcel table, whose [annexes](crate::layout::Extent) cost a READ only while they are in use.
+//! Reading the parcel table, whose [extensions](crate::layout::Extent) cost a READ only while they are in use.
 //!
-//! Sealers open annexes one by one. Whoever reads the table closes those that are not needed, in two steps:
+//! Sealers open extensions one by one. Whoever reads the table closes those that are not needed, in two steps:
 //!
-//! 1. Lower `open`. A sealer reads the extent after its claim, and withdraws from an annex that is not open.
+//! 1. Lower `open`. A sealer reads the extent after its claim, and withdraws from an extension that is not open.
 //! 2. At a later reading, lower `used` as far as `open` and the last slot that is not EMPTY allow. That reading
 //!    began after step 1, so it saw every claim that may still be committed.
 //!
@@ -13,12 +13,12 @@ use keelring_verbs::{Step, WorkList};
 
 use super::SlotRef;
 use crate::connection::{CHUNK, CasOp};
-use crate::layout::{ANNEX_LEN, Extent, Layout, Part, Slot, SlotState};
+use crate::layout::{EXTENSION_LEN, Extent, Layout, Part, Slot, SlotState};
 use crate::{Branch, Connection, Fault, planted};
 
-/// What was read of the first annexes.
+/// What was read of the first extensions.
 #[derive(Default)]
-pub(crate) struct Annexes {
+pub(crate) struct Extensions {
     /// The numbers of those that exist.
     pub marked: Vec<u32>,
     /// The slots that were asked for.
@@ -26,85 +26,90 @@ pub(crate) struct Annexes {
 }
 
 impl Connection {
-    /// Reads the slots of the parcel table and of its annexes that are not empty.
+    /// Reads the slots of the parcel table and of its extensions that are not empty.
     pub async fn read_table(&self, step: impl Into<Step> + Copy) -> Result<Vec<SlotRef>, Fault> {
         let is_used = |word: Slot| word.state != SlotState::Empty;
         let table = self.read_slots(step, self.layout.table());
         let (mut slots, extent) = try_join(table, self.read_extent(step)).await?;
-        let annexes = self.read_annexes(step, extent.used(&self.layout), is_used).await?;
-        self.close_annexes(extent, &annexes).await?;
+        let extensions = self.read_extensions(step, extent.used(&self.layout), is_used).await?;
+        self.close_extensions(extent, &extensions).await?;
         slots.retain(|at| is_used(at.word));
-        slots.extend(annexes.slots);
+        slots.extend(extensions.slots);
         Ok(slots)
     }
 
-    /// Reads the `wanted` slots of the annexes that are in use.
-    pub(crate) async fn read_annexed(
+    /// Reads the `wanted` slots of the extensions that are in use.
+    pub(crate) async fn read_extended(
         &self,
         step: impl Into<Step> + Copy,
         wanted: impl Fn(Slot) -> bool,
     ) -> Result<Vec<SlotRef>, Fault> {
         let used = self.read_extent(step).await?.used(&self.layout);
-        Ok(self.read_annexes(step, used, wanted).await?.slots)
+        Ok(self.read_extensions(step, used, wanted).await?.slots)
     }
 
-    /// Reads the `wanted` slots of so many annexes.
-    pub(crate) async fn read_annexes(
+    /// Reads the `wanted` slots of so many extensions.
+    pub(crate) async fn read_extensions(
         &self,
         step: impl Into<Step> + Copy,
         count: u32,
         wanted: impl Fn(Slot) -> bool,
-    ) -> Result<Annexes, Fault> {
+    ) -> Result<Extensions, Fault> {
         let (layout, mut slots) = (&self.layout, Vec::new());
         let marked = self.read_marks(step, count).await?;
-        let batch = |annex: u32| annex as usize / (CHUNK / Part::LEN);
-        for annexes in marked.chunk_by(|&one, &other| batch(one) == batch(other)) {
-            let span = layout.annexed_slots(annexes[0]..annexes[annexes.len() - 1] + 1);
+        let batch = |extension: u32| extension as usize / (CHUNK / Part::LEN);
+        for extensions in marked.chunk_by(|&one, &other| batch(one) == batch(other)) {
+            let span = layout.extended_slots(extensions[0]..extensions[extensions.len() - 1] + 1);
             let words = self.read_words(step, layout.slot(span.start), span.len() as u32).await?;
-            for slot in annexes.iter().flat_map(|&annex| layout.annexed_slots(annex..annex + 1)) {
+            for slot in extensions
+                .iter()
+                .flat_map(|&extension| layout.extended_slots(extension..extension + 1))
+            {
                 let word = Slot::from_word(words[(slot - span.start) as usize]);
                 slots.extend(wanted(word).then_some(SlotRef { slot, word }));
             }
         }
-        Ok(Annexes { marked, slots })
+        Ok(Extensions { marked, slots })
     }
 
-    /// Which of the first so many annexes exist.
+    /// Which of the first so many extensions exist.
     pub(crate) async fn read_marks(
         &self,
         step: impl Into<Step> + Copy,
         count: u32,
     ) -> Result<Vec<u32>, Fault> {
         let hosts = self.read_words(step, self.layout.slot(self.layout.host(0)), count).await?;
-        Ok((0..count).filter(|&annex| Layout::is_marked(hosts[annex as usize])).collect())
+        Ok((0..count).filter(|&extension| Layout::is_marked(hosts[extension as usize])).collect())
     }
 
     pub(crate) async fn read_extent(&self, step: impl Into<Step> + Copy) -> Result<Extent, Fault> {
-        let count = self.layout.geometry.annexes.min(1);
+        let count = self.layout.geometry.extensions.min(1);
         Ok(Extent(self.read_words(step, Layout::EXTENT, count).await?.pop().unwrap_or(0)))
     }
 
     /// Takes both steps at once, each for what the reading before has left. Twice the parts' room stays open.
-    async fn close_annexes(&self, extent: Extent, found: &Annexes) -> Result<(), Fault> {
-        let (layout, Annexes { marked, slots }) = (&self.layout, found);
+    async fn close_extensions(&self, extent: Extent, found: &Extensions) -> Result<(), Fault> {
+        let (layout, Extensions { marked, slots }) = (&self.layout, found);
         let (was_open, was_used) = (extent.open(layout), extent.used(layout));
-        let needed = marked.get(2 * slots.len() / ANNEX_LEN as usize);
+        let needed = marked.get(2 * slots.len() / EXTENSION_LEN as usize);
         let open = needed.map_or(was_open, |last| was_open.min(last + 1));
-        let counts = |at: &&SlotRef| !(at.word.is_filling() && planted!("annex-closes-on-a-claim"));
-        let last = slots.iter().rfind(counts).map(|at| (at.slot - layout.all_slots()) / ANNEX_LEN);
-        let floor = if planted!("annex-closes-in-one-step") { open } else { was_open };
+        let counts =
+            |at: &&SlotRef| !(at.word.is_filling() && planted!("extension-closes-on-a-claim"));
+        let last =
+            slots.iter().rfind(counts).map(|at| (at.slot - layout.all_slots()) / EXTENSION_LEN);
+        let floor = if planted!("extension-closes-in-one-step") { open } else { was_open };
         let used = last.map_or(0, |last| last + 1).max(floor);
         if (open, used) != (was_open, was_used) {
             let (from, to) = (extent.0, extent.becoming(open, used).0);
-            let close = CasOp { step: "annex.close", address: Layout::EXTENT, from, to };
+            let close = CasOp { step: "extension.close", address: Layout::EXTENT, from, to };
             if self.cas_all(&[close]).await? == 1 && used < was_used {
-                self.took(Branch::AnnexClosed);
+                self.took(Branch::ExtensionClosed);
             }
         }
         Ok(())
     }
 
-    /// Reads the pointers of those slots that are annexed. That takes no round trip if none is.
+    /// Reads the pointers of those slots that are extended. That takes no round trip if none is.
     pub(crate) async fn read_pointers(
         &self,
         step: impl Into<Step> + Copy,
@@ -130,7 +135,7 @@ impl Connection {
         Ok(pointers.map(|(at, pointer)| self.layout.part_at(at.slot, pointer)).collect())
     }
 
-    /// Reads the bodies of some parts, in one round trip, or in two if any is annexed. A body that was not
+    /// Reads the bodies of some parts, in one round trip, or in two if any is extended. A body that was not
     /// written under its slot's stamp is `None`.
     pub async fn read_parts(
         &self,

@@ -12,7 +12,7 @@ use super::log::Log;
 use super::log_3::groups::{Change, Exposure, Found, Survey};
 use super::log_3::{Command, Map, Order, Proof, State};
 use super::roll::{Card, Rolls};
-use super::types::{Bygones, Copies, Geometry, GroupId, GroupState, Label, ShareWord};
+use super::types::{Copies, Geometry, GroupId, GroupState, Label, OutdatedGroups, ShareWord};
 
 /// All that the new wardens must know. No client outlasts an upgrade, so no group has members.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Description {
     pub groups: BTreeMap<GroupId, Group>,
     /// The server and the place of each share that an ended group still has on a server which was given up.
     pub ended: Vec<(usize, u16, GroupId)>,
-    pub bygones: Bygones,
+    pub outdated_groups: OutdatedGroups,
     /// A lost server that may have had all of an unknown group, and the names that have been closed since.
     pub forgotten_loss: Option<(usize, BTreeSet<String>)>,
     /// No group was born later.
@@ -139,9 +139,18 @@ impl Description {
             .iter()
             .flat_map(|&at| groups.ended_on(at).map(move |(id, place)| (at, place, id)));
         let (living, ended, serial) = (living.collect(), ended.collect(), groups.serial());
-        let (bygones, forgotten_loss) = (groups.bygones().clone(), groups.forgotten_loss);
+        let (outdated_groups, forgotten_loss) =
+            (groups.outdated_groups().clone(), groups.forgotten_loss);
         (
-            Description { map, geometries, groups: living, ended, bygones, forgotten_loss, serial },
+            Description {
+                map,
+                geometries,
+                groups: living,
+                ended,
+                outdated_groups,
+                forgotten_loss,
+                serial,
+            },
             is_behind,
         )
     }

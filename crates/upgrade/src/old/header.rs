@@ -47,7 +47,7 @@ impl Header {
                 has_grown_groups: false,
                 segment_len: reader.u32()?,
                 parcel_slots: reader.u32()?,
-                annexes: 0,
+                extensions: 0,
                 lease: Duration::from_millis(reader.u32()?.into()),
                 quarantine: Duration::from_millis(reader.u32()?.into()),
             },
@@ -55,7 +55,7 @@ impl Header {
             earlier_formats: std::array::from_fn(|_| reader.u16().unwrap_or(0)),
         };
         if header.version > 7 {
-            header.geometry.annexes = reader.u32()?;
+            header.geometry.extensions = reader.u32()?;
             header.geometry.has_wardens_seat = reader.u32()? != 0;
             header.geometry.has_grown_groups = reader.u32()? != 0;
         }
@@ -71,7 +71,7 @@ impl Header {
             && (1..=1 << 14).contains(&it.seats)
             && (256..=1 << 16).contains(&it.segment_len)
             && it.parcel_slots <= 1 << 24
-            && it.annexes <= (it.parcel_slots / 2).min(1 << 20)
+            && it.extensions <= (it.parcel_slots / 2).min(1 << 20)
     }
 }
 

@@ -168,7 +168,7 @@ mod tests {
         let mut names = Vec::from_iter(ours.1.groups.living().map(|it| &*it.1.label.name));
         names.sort_unstable();
         assert_eq!(names, ["job", "keelring:indexes", "pairs"]);
-        assert!(ours.1.map.shelves.contains_key(&0));
+        assert!(ours.1.map.forwardings.contains_key(&0));
     }
 
     #[test]

@@ -7,11 +7,11 @@
 pub mod bytes;
 pub mod description;
 pub mod format_7;
-pub mod guests;
 pub mod header;
 pub mod log;
 mod log_2;
 pub mod log_3;
+pub mod moved_parts;
 pub mod part;
 pub mod parts;
 pub mod region;

@@ -18,7 +18,7 @@ use super::types::{Link, Spot};
 const ROOT: u8 = 1;
 const WIDE: u8 = 2;
 const PAIR: u8 = 4;
-const GUEST: u8 = 8;
+const MOVED_PART: u8 = 8;
 const SUMS: u8 = 16;
 
 /// The bits of the checksum that are flipped in a root whose parcel somebody has begun to free.
@@ -66,7 +66,7 @@ impl Part {
                 (reader.u32()?, reader.u32()?, reader.u32()?, reader.u64()?);
             pair = Some((slot_sum == checksum([nonce, slot.into()], &[])).then_some(number)?);
         }
-        let birth = if flags & GUEST != 0 { Some(read_spot(&mut reader)?) } else { None };
+        let birth = if flags & MOVED_PART != 0 { Some(read_spot(&mut reader)?) } else { None };
         reader.bytes(usize::from(key_len) + 6 * usize::from(runs))?;
         let link = |_| {
             let server = if flags & WIDE != 0 { reader.u16()? } else { reader.bytes(1)?[0].into() };

@@ -26,7 +26,7 @@ pub struct Located {
     pub index: usize,
     /// The address of its body.
     pub address: u64,
-    /// The page that has its body, if its slot lies in an annex.
+    /// The page that has its body, if its slot lies in an extension.
     pub page: Option<u32>,
 }
 

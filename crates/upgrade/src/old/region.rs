@@ -16,8 +16,8 @@ pub const PAGE_SIZE: usize = 4096;
 /// The bytes that a part has room for.
 pub const PART_LEN: usize = 1280;
 
-/// The number of slots in an annex of the parcel table.
-pub const ANNEX_LEN: u32 = 160;
+/// The number of slots in an extension of the parcel table.
+pub const EXTENSION_LEN: u32 = 160;
 
 /// The bytes that a label has room for, and those that it uses.
 const LABEL_LEN: usize = 272;
@@ -28,7 +28,7 @@ const CHUNK: usize = 256 << 10;
 
 /// The addresses that follow from a geometry.
 pub struct Areas {
-    /// The numbers of the parcel table's slots. Those of its annexes follow these.
+    /// The numbers of the parcel table's slots. Those of its extensions follow these.
     pub table: Range<u32>,
     pub table_words: u64,
     pub owner_words: u64,
@@ -47,15 +47,22 @@ pub struct Areas {
 
 impl Areas {
     pub fn new(it: Geometry) -> Areas {
-        let [pages, batch, lanes, seats, segment_len, parcel_slots, annexes] =
-            [it.pages, it.batch, it.lanes, it.seats, it.segment_len, it.parcel_slots, it.annexes]
-                .map(u64::from);
+        let [pages, batch, lanes, seats, segment_len, parcel_slots, extensions] = [
+            it.pages,
+            it.batch,
+            it.lanes,
+            it.seats,
+            it.segment_len,
+            it.parcel_slots,
+            it.extensions,
+        ]
+        .map(u64::from);
         let half_batches = (2 * pages.div_ceil(batch)).div_ceil(lanes);
         let slots = lanes * (half_batches + half_batches / 16 + seats / (2 * lanes) + 4);
         let record_max = 12 * pages.min(64 * batch) + 2 * pages.min(1 << 16) + 1024;
         let ledger_bytes = 8 * pages + seats * 12 * pages.min(1024) + 4 * record_max;
         let segments = ledger_bytes.div_ceil(segment_len - 64) + 5 * seats;
-        let grown = if it.has_grown_groups { u64::from(ANNEX_LEN - 2) * annexes } else { 0 };
+        let grown = if it.has_grown_groups { u64::from(EXTENSION_LEN - 2) * extensions } else { 0 };
         let groups = (parcel_slots + grown).div_ceil(4).min(1 << 14);
 
         // A seat has four words, a client info and its write serials.

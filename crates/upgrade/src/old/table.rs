@@ -1,4 +1,4 @@
-//! The words of the parcel table and of its annexes, and what becomes of each seal and free that was cut.
+//! The words of the parcel table and of its extensions, and what becomes of each seal and free that was cut.
 //!
 //! No holder of a page outlasts an upgrade, so no ledger is read further than the moves of its newest record.
 
@@ -9,12 +9,12 @@ use keelring_protocol::planted;
 use keelring_verbs::InDoubt;
 
 use super::bytes::{ByteReader, checksum};
-use super::region::{ANNEX_LEN, PART_LEN, Region};
+use super::region::{EXTENSION_LEN, PART_LEN, Region};
 
 /// The low bits of a stamp name the place of a share, and the others count the slot's uses.
 pub const PLACE_MASK: u32 = (1 << 14) - 1;
 
-/// The low half of the word of a slot whose body has an annex's words.
+/// The low half of the word of a slot whose body has an extension's words.
 const HOST: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,43 +53,43 @@ impl Slot {
 }
 
 impl Region {
-    /// The address of the body of the table's slot with this index. Each annex takes two of the last bodies: one for its
+    /// The address of the body of the table's slot with this index. Each extension takes two of the last bodies: one for its
     /// words, and one for a pointer to the page that has each of its parts.
     pub fn body(&self, index: usize) -> u64 {
         self.at.parts + (PART_LEN * index) as u64
     }
 
     fn first_host(&self) -> usize {
-        self.at.table.len() - 2 * self.header.geometry.annexes as usize
+        self.at.table.len() - 2 * self.header.geometry.extensions as usize
     }
 
-    /// The address of the word of a slot with this index. The annexes' slots count on from the table's.
+    /// The address of the word of a slot with this index. The extensions' slots count on from the table's.
     pub fn slot(&self, index: usize) -> u64 {
         match index.checked_sub(self.at.table.len()) {
             None => self.at.table_words + 8 * index as u64,
-            Some(annexed) => self.body(self.first_host()) + 8 * annexed as u64,
+            Some(extended) => self.body(self.first_host()) + 8 * extended as u64,
         }
     }
 
-    /// The address of a slot's pointer, if the slot lies in an annex.
+    /// The address of a slot's pointer, if the slot lies in an extension.
     pub fn pointer(&self, index: usize) -> Option<u64> {
-        let words_len = PART_LEN as u64 * u64::from(self.header.geometry.annexes);
+        let words_len = PART_LEN as u64 * u64::from(self.header.geometry.extensions);
         (index >= self.at.table.len()).then(|| self.slot(index) + words_len)
     }
 
-    /// The words of the table, and then those of its annexes. An annex that does not exist has only zeros.
+    /// The words of the table, and then those of its extensions. An extension that does not exist has only zeros.
     pub async fn table(&self) -> Result<Vec<Slot>, InDoubt> {
-        let (len, annexes) = (self.at.table.len(), self.header.geometry.annexes as usize);
+        let (len, extensions) = (self.at.table.len(), self.header.geometry.extensions as usize);
         let mut words = self.words(self.slot(0), len).await?;
-        let mut annexed = self.words(self.slot(len), annexes * ANNEX_LEN as usize).await?;
-        for (host, annex) in
-            words[self.first_host()..].iter().zip(annexed.chunks_mut(ANNEX_LEN as usize))
+        let mut extended = self.words(self.slot(len), extensions * EXTENSION_LEN as usize).await?;
+        for (host, extension) in
+            words[self.first_host()..].iter().zip(extended.chunks_mut(EXTENSION_LEN as usize))
         {
             if *host as u32 != HOST {
-                annex.fill(0);
+                extension.fill(0);
             }
         }
-        words.append(&mut annexed);
+        words.append(&mut extended);
         Ok(words.into_iter().map(Slot).collect())
     }
 

@@ -27,7 +27,7 @@ pub struct Geometry {
     pub has_grown_groups: bool,
     pub segment_len: u32,
     pub parcel_slots: u32,
-    pub annexes: u32,
+    pub extensions: u32,
     pub lease: Duration,
     pub quarantine: Duration,
 }
@@ -65,7 +65,7 @@ impl GroupId {
 }
 
 /// The groups to which their names never lead again, and whether each has ended.
-pub type Bygones = BTreeMap<GroupId, bool>;
+pub type OutdatedGroups = BTreeMap<GroupId, bool>;
 
 /// Where a group's share of a server is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,10 +169,10 @@ impl Spot {
 }
 
 /// What the map says of the moved parts, by the number of the server on which they were first sealed.
-pub type Shelves = BTreeMap<usize, Shelf>;
+pub type Forwardings = BTreeMap<usize, Forwarding>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shelf {
+pub struct Forwarding {
     /// The parcels that have the bytes of its index. Format 12 may list older indexes behind the latest.
     pub index: Vec<IndexCopy>,
     pub buckets: u32,
@@ -184,7 +184,7 @@ pub struct Shelf {
     pub doubted: BTreeSet<(GroupId, Copies)>,
 }
 
-impl Shelf {
+impl Forwarding {
     /// The copies of the present index.
     pub fn latest(&self) -> &[IndexCopy] {
         self.index.chunk_by(|one, other| one.nonce == other.nonce).next().unwrap_or_default()

@@ -9,7 +9,7 @@ use keelring_protocol::client::parcels::{
     Denial, Failure, Manifest, Member, ParcelError, Reads, Remote, Span,
 };
 use keelring_protocol::client::transfer::{Delay, Job};
-use keelring_protocol::layout::{Layout, PAGE_SIZE, Shelves};
+use keelring_protocol::layout::{Forwardings, Layout, PAGE_SIZE};
 use keelring_protocol::{Runtime, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
@@ -261,8 +261,8 @@ impl Shipper {
 impl Remote for Shipper {
     type Error = Failure;
 
-    fn shelves(&self) -> Arc<Shelves> {
-        self.0[0].cache.shelves.load_full()
+    fn forwardings(&self) -> Arc<Forwardings> {
+        self.0[0].cache.forwardings.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {

@@ -72,7 +72,7 @@ impl Scenario {
                 seats: seats + 1,
                 segment_len,
                 parcel_slots: 0,
-                annexes: 0,
+                extensions: 0,
                 frame: None,
                 lease,
                 quarantine,

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelring_protocol::client::transfer::{SerialCheck, Wire, WriteSerial};
-use keelring_protocol::layout::Shelf;
+use keelring_protocol::layout::Forwarding;
 use keelring_verbs::channel::{ChannelError, Direction, Extent, Progress};
 use keelring_verbs::{Bytes, InDoubt, Replies, WorkList};
 
@@ -175,7 +175,8 @@ impl Channel {
         let (world, process) = (&state.world, &state.process);
         let mut extents: Vec<_> = list.iter().map(|&extent| (extent, None)).collect();
         for (place, (extent, fetched)) in extents.iter_mut().enumerate() {
-            let page = world.node.page(extent.address).filter(|_| extent.len != Shelf::BUCKET_LEN);
+            let page =
+                world.node.page(extent.address).filter(|_| extent.len != Forwarding::BUCKET_LEN);
             let len =
                 if page.is_some() { extent.len.min(world.node.page_len.get()) } else { extent.len };
             self.memory.access(&self.state.world, &extent.clone(), |buffer, at| {

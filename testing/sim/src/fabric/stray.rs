@@ -18,7 +18,7 @@ pub(super) struct Stray {
     process: Rc<Process>,
     node: Rc<Node>,
     hello: ServerHello,
-    /// A warden looks after its server in any founding of its pool. Everybody else may only read.
+    /// A warden looks after its server in any history of its pool. Everybody else may only read.
     may_change: bool,
     is_open: Cell<bool>,
 }

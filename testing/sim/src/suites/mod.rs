@@ -4,7 +4,6 @@
 mod scene;
 
 mod additions;
-mod annexes;
 mod blends;
 mod coincidences;
 mod congestion;
@@ -14,6 +13,7 @@ mod crowded_link;
 mod crowds;
 mod deep_rings;
 mod errands;
+mod extensions;
 mod fleets;
 mod flips;
 mod garbage;

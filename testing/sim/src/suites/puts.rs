@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use keelring_protocol::layout::{Slot, SlotState};
 
-use super::annexes::members;
 use super::crash_points::{CrashPoints, SPRUNG};
+use super::extensions::members;
 use crate::Outcome;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;

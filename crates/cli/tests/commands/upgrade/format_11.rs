@@ -105,7 +105,7 @@ pub fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>, u64)> {
 fn an_upgrade_marks_the_moved_parts() {
     let nodes = nodes();
     drop(upgrade(&nodes, ""));
-    // The drain of server 2 was under way, so no index has some of its guests.
+    // The drain of server 2 was under way, so no index has some of its moved parts.
     let mark = |(part, ..): (Part, _, _, _)| (part.birth?.server() == 4).then_some(part.is_named);
     let marks = Vec::from_iter(parts(&nodes.pool).into_iter().filter_map(mark));
     assert!(!marks.is_empty() && !marks.contains(&false), "{marks:?}");

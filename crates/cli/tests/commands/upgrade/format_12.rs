@@ -14,8 +14,8 @@ use crate::fixture::{eventually, succeeds};
 
 pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12");
 
-/// Another pool of that commit, whose tables have grown into their annexes.
-pub const ANNEXED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12/annexed");
+/// Another pool of that commit, whose tables have grown into their extensions.
+pub const EXTENDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-12/extended");
 
 fn expect_everything(pool: &Pool) {
     let mut groups = eventually(|| admin::groups(pool).ok());
@@ -89,10 +89,10 @@ fn a_pool_of_format_12_opens_whole_with_its_wardens_logs() {
 }
 
 #[test]
-fn an_upgrade_keeps_the_parcels_in_annexes() {
-    let nodes = nodes_with_logs(ANNEXED);
+fn an_upgrade_keeps_the_parcels_in_extensions() {
+    let nodes = nodes_with_logs(EXTENDED);
     let _warden = upgrade(&nodes, "");
-    let (client, parcels) = (connect(&nodes.pool), parcels(ANNEXED));
+    let (client, parcels) = (connect(&nodes.pool), parcels(EXTENDED));
     let group = client.join_group("small", MINUTE).unwrap();
     let mut stored = Vec::from_iter((0..200).map(|key| group.put(&[key], &[key; 9]).unwrap()));
     assert!(parcels.iter().all(|it| it.is_at(&client, &it.reference.unwrap()) == it.is_live));

@@ -384,7 +384,7 @@ fn an_upgrade_of_format_11_can_be_cut_at_any_verb_and_run_again() {
 
 #[test]
 fn an_upgrade_of_format_12_can_be_cut_at_any_verb_and_run_again() {
-    for folder in [format_12::FOLDER, format_12::ANNEXED] {
+    for folder in [format_12::FOLDER, format_12::EXTENDED] {
         let done = cut_everywhere(&World::of(folder));
         assert!(done.servers == [0, 1, 2, 3] && done.partly_lost.is_empty(), "{done:?}");
     }

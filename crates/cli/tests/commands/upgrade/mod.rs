@@ -214,7 +214,7 @@ fn an_upgraded_table_grows_as_the_old_parcels_go() {
     let mut bytes = [0; HEADER_LEN];
     region.read_exact_at(&mut bytes, 64 << 10).unwrap();
     let mut header = Header::decode(&bytes).unwrap();
-    header.geometry = header.geometry.with_usual_annexes();
+    header.geometry = header.geometry.with_usual_extensions();
     region.write_all_at(&header.encode(), 64 << 10).unwrap();
     warden.restart(&site.pool);
 

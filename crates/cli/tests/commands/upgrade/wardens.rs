@@ -126,11 +126,11 @@ fn three_wardens_take_the_most_groups_at_once_and_only_once() {
             let (shares, exposure) = Default::default();
             (GroupId(id), ImportedGroup { label, has_name: true, shares, lost_on: None, exposure })
         };
-        let (ended, bygones, serial) = (Vec::new(), [].into(), count as u64);
+        let (ended, outdated_groups, serial) = (Vec::new(), [].into(), count as u64);
         let groups = ImportedGroups {
             living: (1..=serial).map(group).collect(),
             ended,
-            bygones,
+            outdated_groups,
             forgotten_loss: None,
             serial,
         };

@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 
 use super::Mover;
-use super::porter::has_porter;
+use super::copier::has_copier;
 use keelring_protocol::client::parcels::read_places;
 use keelring_protocol::layout::ServerState;
 use keelring_protocol::map::groups::Change;
@@ -31,9 +31,9 @@ impl Mover<'_> {
         self.sight.map.admit_run(map::RegionRun::of(conn))?;
         let seen = leader.read_groups(|it| it.uncoverings());
         let Stored { word, map, .. } = map::publish(conn, &self.sight.map).await?;
-        // An earlier leader's porter would tell nobody.
+        // An earlier leader's copier would tell nobody.
         if word.state() == ServerState::Draining
-            && !has_porter(conn).await?
+            && !has_copier(conn).await?
             && conn.read_table("remove").await?.is_empty()
         {
             leader.note_repairs(server, &read_places(conn).await?).await?;

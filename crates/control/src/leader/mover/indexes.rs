@@ -1,17 +1,17 @@
-//! The shelves' indexes, as the leader keeps them in its memory.
+//! The forwardings' indexes, as the leader keeps them in its memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
 use super::sight::{PARTS_AT_ONCE, Sight, slot_of, spot_of};
-pub(super) use crate::guests::read_pages;
-use crate::guests::{name_guests, read_index};
+pub(super) use crate::moved_parts::read_pages;
+use crate::moved_parts::{name_moved_parts, read_index};
 use keelring_protocol::connection::steps;
-use keelring_protocol::layout::{Index, IndexCopy, Name, Shelf, SlotState, Spot, Strays};
+use keelring_protocol::layout::{Forwarding, Index, IndexCopy, Name, SlotState, Spot, Strays};
 use keelring_protocol::{Connection, Fault, map, planted};
 
-/// One shelf's index.
+/// One forwarding's index.
 #[derive(Clone, Default)]
 pub(super) struct Loaded {
     pub places: Index,
@@ -24,7 +24,7 @@ pub(super) struct Loaded {
 }
 
 impl Loaded {
-    /// Gives a name to a guest. Its last bearer becomes a stray.
+    /// Gives a name to a moved part. Its last bearer becomes a stray.
     pub fn insert(&mut self, sight: &Sight, name: Name, spot: Spot) {
         if let Some(earlier) = self.places.insert(name, spot).filter(|it| !sight.lacks(*it)) {
             self.strays.entry(name).or_default().push(earlier);
@@ -32,19 +32,19 @@ impl Loaded {
     }
 
     /// Whether the map still has the index that this stands for. The wardens may adopt another map at any time.
-    pub fn is_of(&self, shelf: Option<&Shelf>) -> bool {
-        self.copies == shelf.map_or(&[][..], |it| &it.index)
+    pub fn is_of(&self, forwarding: Option<&Forwarding>) -> bool {
+        self.copies == forwarding.map_or(&[][..], |it| &it.index)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Indexes {
-    /// The index of each shelf that could be read.
+    /// The index of each forwarding that could be read.
     pub loaded: BTreeMap<usize, Loaded>,
-    /// The shelves that have a damaged or outdated copy, and those whose index must be rebuilt.
+    /// The forwardings that have a damaged or outdated copy, and those whose index must be rebuilt.
     pub damaged: BTreeSet<usize>,
     pub lost: BTreeSet<usize>,
-    /// The guests in these indexes that may lack their marks.
+    /// The moved parts in these indexes that may lack their marks.
     pub unnamed: BTreeSet<Spot>,
     /// The parts with damaged bodies. Nobody can free them, so only entries hide them. Their names may be damaged too.
     pub wrecks: BTreeSet<Spot>,
@@ -52,25 +52,25 @@ pub(super) struct Indexes {
     searched: BTreeSet<usize>,
 }
 
-/// A shelf's index has only silent copies, or is yet to be rebuilt.
+/// A forwarding's index has only silent copies, or is yet to be rebuilt.
 pub(super) struct Unread;
 
-/// Those of some guests whose servers answer, by server.
-fn by_server(sight: &Sight, guests: impl Iterator<Item = Spot>) -> BTreeMap<usize, Vec<Spot>> {
+/// Those of some moved parts whose servers answer, by server.
+fn by_server(sight: &Sight, moved_parts: impl Iterator<Item = Spot>) -> BTreeMap<usize, Vec<Spot>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
-    for spot in guests.filter(|&it| sight.conn(it).is_some() && !sight.lacks(it)) {
+    for spot in moved_parts.filter(|&it| sight.conn(it).is_some() && !sight.lacks(it)) {
         all.entry(spot.server()).or_default().push(spot);
     }
     all
 }
 
-/// Those of some guests that are seen to have been freed.
-async fn freed(sight: &Sight, guests: impl Iterator<Item = Spot>) -> BTreeSet<Spot> {
+/// Those of some moved parts that are seen to have been freed.
+async fn freed(sight: &Sight, moved_parts: impl Iterator<Item = Spot>) -> BTreeSet<Spot> {
     let mut freed = BTreeSet::new();
-    for (server, guests) in by_server(sight, guests) {
-        let slots = Vec::from_iter(guests.iter().copied().map(slot_of));
+    for (server, moved_parts) in by_server(sight, moved_parts) {
+        let slots = Vec::from_iter(moved_parts.iter().copied().map(slot_of));
         let now = sight.conns[&server].reread_slots(steps::ORPHANS, &slots).await;
-        let gone = guests.into_iter().zip(now.unwrap_or_default()).filter(|(spot, now)| {
+        let gone = moved_parts.into_iter().zip(now.unwrap_or_default()).filter(|(spot, now)| {
             now.word.stamp.0 != spot.link.stamp || now.word.state == SlotState::Empty
         });
         freed.extend(gone.map(|(spot, _)| spot));
@@ -92,49 +92,52 @@ async fn find_wrecks(conn: &Connection) -> Result<Vec<Spot>, Fault> {
 impl Indexes {
     /// Where a part is, or `None` if it has not moved.
     pub fn find(&self, sight: &Sight, name: Name) -> Result<Option<Spot>, Unread> {
-        let number = name.shelf.into();
-        match (self.loaded.get(&number), sight.map.shelves().get(&number)) {
+        let number = name.forwarding.into();
+        match (self.loaded.get(&number), sight.map.forwardings().get(&number)) {
             _ if self.lost.contains(&number) => Err(Unread),
-            (Some(index), shelf) if index.is_of(shelf) => Ok(index.places.get(&name).copied()),
+            (Some(index), forwarding) if index.is_of(forwarding) => {
+                Ok(index.places.get(&name).copied())
+            }
             (None, None) => Ok(None),
             _ => Err(Unread),
         }
     }
 
-    /// The shelves whose indexes are yet to be rebuilt, or to be stored after that.
+    /// The forwardings whose indexes are yet to be rebuilt, or to be stored after that.
     pub fn unstored(&self) -> BTreeSet<usize> {
         let rebuilt = self.loaded.iter().filter(|(_, it)| it.is_rebuilt).map(|(at, _)| at);
         rebuilt.chain(&self.lost).copied().collect()
     }
 
-    /// The guests that are of the same parcel and shelf as a part.
+    /// The moved parts that are of the same parcel and forwarding as a part.
     pub fn siblings(&self, name: Name) -> impl Iterator<Item = Spot> {
         let all = Name { piece: 0, ..name }..=Name { piece: u32::MAX, ..name };
-        let entries = self.loaded.get(&name.shelf.into()).map(|it| it.places.range(all));
+        let entries = self.loaded.get(&name.forwarding.into()).map(|it| it.places.range(all));
         entries.into_iter().flatten().map(|(_, spot)| *spot)
     }
 
-    /// Whether an index says that this guest has been replaced.
+    /// Whether an index says that this moved part has been replaced.
     pub fn is_stray(&self, name: Name, spot: Spot) -> bool {
-        let strays = self.loaded.get(&name.shelf.into()).and_then(|it| it.strays.get(&name));
+        let strays = self.loaded.get(&name.forwarding.into()).and_then(|it| it.strays.get(&name));
         strays.is_some_and(|it| it.contains(&spot))
     }
 
     /// Forgets the indexes that the map no longer has, and says whether there were any.
     pub fn forget_replaced(&mut self, sight: &Sight) -> bool {
         let before = self.loaded.len();
-        self.loaded.retain(|number, it| it.is_of(sight.map.shelves().get(number)));
+        self.loaded.retain(|number, it| it.is_of(sight.map.forwardings().get(number)));
         self.loaded.len() < before
     }
 
     /// Reads the indexes that earlier leaders have written.
     pub async fn load(&mut self, sight: &Sight) {
-        for (&number, shelf) in sight.map.shelves() {
+        for (&number, forwarding) in sight.map.forwardings() {
             if self.loaded.contains_key(&number) {
                 continue;
             }
-            let (mut found, mut is_silent) = (shelf.index.is_empty().then(Default::default), false);
-            for &copy in shelf.latest().iter().filter(|it| !sight.is_lost(it.root)) {
+            let (mut found, mut is_silent) =
+                (forwarding.index.is_empty().then(Default::default), false);
+            for &copy in forwarding.latest().iter().filter(|it| !sight.is_lost(it.root)) {
                 let read = async { read_index(sight.conn(copy.root)?, number, copy).await.ok() };
                 match read.await {
                     None => is_silent = true,
@@ -147,23 +150,23 @@ impl Indexes {
                 continue;
             };
             self.unnamed.extend(places.values());
-            let (copies, stored) = (shelf.index.clone(), places.len());
+            let (copies, stored) = (forwarding.index.clone(), places.len());
             self.loaded
                 .insert(number, Loaded { places, strays, copies, stored, is_rebuilt: false });
         }
     }
 
-    /// Marks the guests that may lack their marks, on the servers that answer. Each gets the map first, so that
-    /// wardens which have lost their disks find it for as long as the guest lasts.
-    pub async fn name_guests(&mut self, sight: &Sight) {
-        self.unnamed.retain(|&it| !sight.lacks(it) && !planted!("guests-are-not-named"));
+    /// Marks the moved parts that may lack their marks, on the servers that answer. Each gets the map first, so that
+    /// wardens which have lost their disks find it for as long as the moved part lasts.
+    pub async fn name_moved_parts(&mut self, sight: &Sight) {
+        self.unnamed.retain(|&it| !sight.lacks(it) && !planted!("moved-parts-are-not-named"));
         let each = by_server(sight, self.unnamed.iter().copied()).into_iter();
-        let each = each.map(async |(server, guests)| {
+        let each = each.map(async |(server, moved_parts)| {
             map::publish(&sight.conns[&server], &sight.map).await?;
-            name_guests(&sight.conns[&server], &guests).await.map(|()| guests)
+            name_moved_parts(&sight.conns[&server], &moved_parts).await.map(|()| moved_parts)
         });
-        for guest in join_all(each).await.into_iter().flatten().flatten() {
-            self.unnamed.remove(&guest);
+        for moved_part in join_all(each).await.into_iter().flatten().flatten() {
+            self.unnamed.remove(&moved_part);
         }
     }
 
@@ -171,7 +174,7 @@ impl Indexes {
         self.loaded.values().map(|it| it.places.len() + it.strays.len()).sum()
     }
 
-    /// Forgets the guests that have gone. While a stray or a wreck may bear its name, a freed guest's entry must stay.
+    /// Forgets the moved parts that have gone. While a stray or a wreck may bear its name, a freed moved part's entry must stay.
     pub async fn prune(&mut self, sight: &Sight, keeps_lost: bool) {
         let gone = freed(sight, self.wrecks.iter().copied()).await;
         self.wrecks.retain(|at| {
@@ -186,7 +189,7 @@ impl Indexes {
             });
             // Frees would go on needing those strays' servers.
             self.damaged.extend((!gone.is_empty()).then_some(number));
-            if sight.map.shelves().get(number).is_some_and(|it| it.has_strays) {
+            if sight.map.forwardings().get(number).is_some_and(|it| it.has_strays) {
                 continue;
             }
             let gone = freed(sight, places.values().copied()).await;
@@ -214,18 +217,18 @@ impl Indexes {
         }
     }
 
-    /// The shelves whose indexes are mostly of freed guests, or could lie on better servers.
+    /// The forwardings whose indexes are mostly of freed moved parts, or could lie on better servers.
     pub fn outdated(&self, sight: &Sight) -> BTreeSet<usize> {
         let hosts = sight.index_hosts();
         let best = sight.spread_of(&hosts);
-        let is_due = |(number, shelf): &(&usize, &Shelf)| {
-            self.loaded.get(number).filter(|_| !shelf.has_only_doubts()).is_some_and(|index| {
+        let is_due = |(number, forwarding): &(&usize, &Forwarding)| {
+            self.loaded.get(number).filter(|_| !forwarding.has_only_doubts()).is_some_and(|index| {
                 2 * index.places.len() <= index.stored
                     || self.damaged.contains(number)
-                    || shelf.index.iter().any(|it| sight.must_leave(it, &hosts))
-                    || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
+                    || forwarding.index.iter().any(|it| sight.must_leave(it, &hosts))
+                    || sight.spread(forwarding) < best && !planted!("index-is-never-repaired")
             })
         };
-        sight.map.shelves().iter().filter(is_due).map(|(number, _)| *number).collect()
+        sight.map.forwardings().iter().filter(is_due).map(|(number, _)| *number).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! The guests that are yet to be sealed, and which hosts may take them.
+//! The moved parts that are yet to be sealed, and which hosts may take them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use keelring_protocol::planted;
 /// The most kinds in one load. They share all round trips but those of their seals.
 const KINDS_AT_ONCE: usize = 64;
 
-/// A guest to seal.
+/// A moved part to seal.
 #[derive(Clone, Copy)]
 pub(super) struct Job {
     /// The part to copy. In a repair, that is the twin of the one that has this name.
@@ -37,8 +37,9 @@ pub(super) struct Kind {
 
 impl Kind {
     fn suits(&self, map: &Map, host: usize) -> bool {
-        let is_apart =
-            |kept| map.are_apart(kept, host) || kept != host && planted!("guest-ignores-racks");
+        let is_apart = |kept| {
+            map.are_apart(kept, host) || kept != host && planted!("moved-part-ignores-racks")
+        };
         self.kept.is_none_or(is_apart) && self.to.is_none_or(|to| to == host)
     }
 }
@@ -86,7 +87,7 @@ impl Jobs {
         other.0.into_iter().for_each(|(kind, jobs)| self.0.entry(kind).or_default().extend(jobs));
     }
 
-    /// Takes some jobs whose guests may lie on this server, and that it `wants`.
+    /// Takes some jobs whose moved parts may lie on this server, and that it `wants`.
     pub fn take(&mut self, map: &Map, host: usize, wants: impl Fn(&Kind) -> bool) -> Load {
         let suits = |kind: &Kind| kind.suits(map, host) && wants(kind);
         let (first, mut load) = (self.0.keys().copied().find(suits), Load::new());

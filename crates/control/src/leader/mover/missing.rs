@@ -48,8 +48,8 @@ impl Mover<'_> {
         // This scan comes after the other, so it has every part of a parcel whose root was seen.
         let Scan { servers, names, .. } = self.scan(groups).await;
         twins.retain(|name, home| {
-            let Ok(guest) = self.indexes.find(&self.sight, *name) else { return false };
-            let place = guest.unwrap_or(*home);
+            let Ok(moved_part) = self.indexes.find(&self.sight, *name) else { return false };
+            let place = moved_part.unwrap_or(*home);
             !names.contains(name)
                 && (servers.contains(&place.server()) || self.sight.is_lost(place))
         });

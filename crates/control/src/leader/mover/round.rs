@@ -1,13 +1,13 @@
-//! One *round* of moves. Frees on its shelves wait during the hold, so a round copies only for a short time.
+//! One *round* of moves. Frees on its forwardings wait during the hold, so a round copies only for a short time.
 //!
 //! | step | what the leader does | what a crash leaves |
 //! |---|---|---|
-//! | 1. copy   | seals guests | garbage |
-//! | 2. hold   | commits that the shelves are moving, and publishes that | frees that wait for the next leader |
-//! | 3. check  | READs each source again, and drops the guests of those that have changed | the same |
+//! | 1. copy   | seals moved parts | garbage |
+//! | 2. hold   | commits that the forwardings are moving, and publishes that | frees that wait for the next leader |
+//! | 3. check  | READs each source again, and drops the moved parts of those that have changed | the same |
 //! | 4. index  | writes new indexes | the same |
 //! | 5. switch | commits and publishes those indexes | the replaced copies, as garbage |
-//! | 6. name   | marks the guests | the same, which stays until the next leader has marked them |
+//! | 6. name   | marks the moved parts | the same, which stays until the next leader has marked them |
 //! | 7. free   | frees the replaced copies and the old indexes | less of it |
 //! | 8. let go | commits and publishes the end of the hold | |
 //!
@@ -19,25 +19,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::join_all;
 
 use super::Mover;
-use super::guests::Guest;
+use super::copier::Copier;
 use super::indexes::Loaded;
 use super::jobs::Jobs;
-use super::porter::Porter;
+use super::moved_parts::MovedPart;
 use super::sight::INDEX_COPIES_MAX;
-use crate::guests::parts_of;
+use crate::moved_parts::parts_of;
 use keelring_protocol::council::Deposed;
-use keelring_protocol::layout::{Copies, IndexCopy, Shelf, Spot};
+use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Spot};
 use keelring_protocol::map::{self, Command, Order};
 use keelring_protocol::planted;
 
-impl Guest {
-    fn shelf(&self) -> usize {
-        self.job.name.shelf.into()
+impl MovedPart {
+    fn forwarding(&self) -> usize {
+        self.job.name.forwarding.into()
     }
 }
 
-fn shelves_of(guests: &[Guest]) -> BTreeSet<usize> {
-    guests.iter().map(Guest::shelf).collect()
+fn forwardings_of(moved_parts: &[MovedPart]) -> BTreeSet<usize> {
+    moved_parts.iter().map(MovedPart::forwarding).collect()
 }
 
 impl Mover<'_> {
@@ -47,27 +47,27 @@ impl Mover<'_> {
         if sealed.is_empty() {
             return self.leader.leadership.confirm().await.map(|()| false);
         }
-        let shelves = shelves_of(&sealed);
-        let told = self.hold(&shelves).await?;
-        let (mut guests, mut garbage) = (Vec::new(), Vec::new());
+        let forwardings = forwardings_of(&sealed);
+        let told = self.hold(&forwardings).await?;
+        let (mut moved_parts, mut garbage) = (Vec::new(), Vec::new());
         let verdicts = self.check(&sealed, &told).await;
-        for (guest, is_good) in sealed.into_iter().zip(verdicts) {
-            if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
+        for (moved_part, is_good) in sealed.into_iter().zip(verdicts) {
+            if is_good { moved_parts.push(moved_part) } else { garbage.push(moved_part.spot) }
         }
-        let (mut due, mut moved, mut has_moved) = (shelves, Vec::new(), false);
+        let (mut due, mut moved, mut has_moved) = (forwardings, Vec::new(), false);
         // A drain's index needs more room than a repair's, so the repairs are then tried alone.
         while !due.is_empty() {
-            let done = self.replace_indexes(&due, &guests).await?;
+            let done = self.replace_indexes(&due, &moved_parts).await?;
             has_moved |= !done.is_empty();
-            moved.extend(guests.extract_if(.., |it| done.contains(&it.shelf())));
-            let drains = Vec::from_iter(guests.extract_if(.., |it| it.kind.replaces_source));
-            due = &shelves_of(&drains) & &shelves_of(&guests);
+            moved.extend(moved_parts.extract_if(.., |it| done.contains(&it.forwarding())));
+            let drains = Vec::from_iter(moved_parts.extract_if(.., |it| it.kind.replaces_source));
+            due = &forwardings_of(&drains) & &forwardings_of(&moved_parts);
             garbage.extend(drains.iter().map(|it| it.spot));
         }
-        garbage.extend(guests.iter().map(|it| it.spot));
+        garbage.extend(moved_parts.iter().map(|it| it.spot));
         self.indexes.unnamed.extend(moved.iter().map(|it| it.spot));
-        self.indexes.name_guests(&self.sight).await;
-        for Guest { kind, job, spot, .. } in &moved {
+        self.indexes.name_moved_parts(&self.sight).await;
+        for MovedPart { kind, job, spot, .. } in &moved {
             match kind.replaces_source {
                 true if !self.indexes.unnamed.contains(spot) => garbage.push(job.source),
                 false
@@ -83,75 +83,79 @@ impl Mover<'_> {
     /// Whether the copies that a repair replaces on a server may still be there.
     fn may_keep_strays(&self, server: usize) -> bool {
         self.sight.silent.contains(&server)
-            || self.sight.map.shelves().get(&server).is_some_and(|it| !it.doubted.is_empty())
+            || self.sight.map.forwardings().get(&server).is_some_and(|it| !it.doubted.is_empty())
     }
 
     /// Step 2. Gives the servers that were told.
     pub(super) async fn hold(
         &mut self,
-        shelves: &BTreeSet<usize>,
+        forwardings: &BTreeSet<usize>,
     ) -> Result<BTreeSet<usize>, Deposed> {
-        let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
+        let hold = |at, forwarding: Option<&Forwarding>| match forwardings.contains(&at)
             && !planted!("move-holds-no-free")
         {
-            true => Some(Shelf { is_moving: true, ..shelf.cloned().unwrap_or_default() }),
-            false => shelf.cloned(),
+            true => Some(Forwarding { is_moving: true, ..forwarding.cloned().unwrap_or_default() }),
+            false => forwarding.cloned(),
         };
-        let told = self.change_shelves(hold).await?;
-        let is_held = |at| self.sight.map.shelves().get(at).is_some_and(|it| it.is_moving);
+        let told = self.change_forwardings(hold).await?;
+        let is_held = |at| self.sight.map.forwardings().get(at).is_some_and(|it| it.is_moving);
         // That is no news if they have been held for a rebuild.
-        let was_held = told.is_empty() && shelves.iter().all(is_held);
+        let was_held = told.is_empty() && forwardings.iter().all(is_held);
         Ok(if was_held { self.sight.publish().await } else { told })
     }
 
-    /// Step 8. A shelf whose stored index lacks some guests stays held.
+    /// Step 8. A forwarding whose stored index lacks some moved parts stays held.
     pub(super) async fn end_hold(&mut self) -> Result<(), Deposed> {
         let (swept, unstored) = (self.swept.clone(), self.indexes.unstored());
-        let release = |at, shelf: Option<&Shelf>| {
-            let is_moving = shelf?.is_moving && unstored.contains(&at);
-            let mut next = Shelf { is_moving, ..shelf?.clone() };
+        let release = |at, forwarding: Option<&Forwarding>| {
+            let is_moving = forwarding?.is_moving && unstored.contains(&at);
+            let mut next = Forwarding { is_moving, ..forwarding?.clone() };
             next.stray_kinds.retain(|_| !swept.contains(&at));
             Some(next)
         };
-        self.change_shelves(release).await.map(drop)
+        self.change_forwardings(release).await.map(drop)
     }
 
-    /// Steps 4 and 5, and step 7 for the old indexes. Gives the shelves that have new indexes, with their guests.
+    /// Steps 4 and 5, and step 7 for the old indexes. Gives the forwardings that have new indexes, with their moved parts.
     pub(super) async fn replace_indexes(
         &mut self,
-        shelves: &BTreeSet<usize>,
-        guests: &[Guest],
+        forwardings: &BTreeSet<usize>,
+        moved_parts: &[MovedPart],
     ) -> Result<BTreeSet<usize>, Deposed> {
         let (before, mut next, mut copies) = (self.sight.map.clone(), BTreeMap::new(), Vec::new());
-        for &number in shelves {
-            let shelf = before.shelves().get(&number);
+        for &number in forwardings {
+            let forwarding = before.forwardings().get(&number);
             let mut index = self.indexes.loaded.get(&number).cloned().unwrap_or_default();
-            if !index.is_of(shelf) || self.indexes.lost.contains(&number) {
+            if !index.is_of(forwarding) || self.indexes.lost.contains(&number) {
                 continue;
             }
-            let guests = Vec::from_iter(guests.iter().filter(|it| it.shelf() == number));
-            guests.iter().for_each(|it| index.insert(&self.sight, it.job.name, it.spot));
-            let shelf = self.write_index(number, &index, &guests).await?;
-            copies.extend(index.copies.iter().chain(shelf.iter().flat_map(|it| &it.index)));
-            if shelf.as_ref().is_none_or(|it| self.is_stored(number, it, &guests)) {
-                next.insert(number, (shelf, index));
+            let moved_parts =
+                Vec::from_iter(moved_parts.iter().filter(|it| it.forwarding() == number));
+            moved_parts.iter().for_each(|it| index.insert(&self.sight, it.job.name, it.spot));
+            let forwarding = self.write_index(number, &index, &moved_parts).await?;
+            copies.extend(index.copies.iter().chain(forwarding.iter().flat_map(|it| &it.index)));
+            if forwarding.as_ref().is_none_or(|it| self.is_stored(number, it, &moved_parts)) {
+                next.insert(number, (forwarding, index));
             }
         }
         let now = self.leader.map();
-        next.retain(|number, (_, index)| index.is_of(now.shelves().get(number)));
-        self.change_shelves(|at, shelf| next.get(&at).map_or(shelf, |it| it.0.as_ref()).cloned())
-            .await?;
+        next.retain(|number, (_, index)| index.is_of(now.forwardings().get(number)));
+        self.change_forwardings(|at, forwarding| {
+            next.get(&at).map_or(forwarding, |it| it.0.as_ref()).cloned()
+        })
+        .await?;
         let now = self.sight.map.clone();
-        next.retain(|number, (shelf, _)| now.shelves().get(number) == shelf.as_ref());
+        next.retain(|number, (forwarding, _)| now.forwardings().get(number) == forwarding.as_ref());
         let done = BTreeSet::from_iter(next.keys().copied());
-        for (number, (shelf, index)) in next {
-            let (copies, stored) = (shelf.unwrap_or_default().index, index.places.len());
+        for (number, (forwarding, index)) in next {
+            let (copies, stored) = (forwarding.unwrap_or_default().index, index.places.len());
             self.indexes
                 .loaded
                 .insert(number, Loaded { copies, stored, is_rebuilt: false, ..index });
             self.indexes.damaged.remove(&number);
         }
-        let used = BTreeSet::from_iter(now.shelves().values().flat_map(|it| &it.index).copied());
+        let used =
+            BTreeSet::from_iter(now.forwardings().values().flat_map(|it| &it.index).copied());
         let mut garbage = Vec::new();
         for copy in &BTreeSet::from_iter(copies) - &used {
             match async { parts_of(self.sight.conn(copy.root)?, copy).await.ok() }.await {
@@ -163,33 +167,34 @@ impl Mover<'_> {
         Ok(done)
     }
 
-    /// Step 4 for one shelf. Gives what the map is to say of it.
+    /// Step 4 for one forwarding. Gives what the map is to say of it.
     async fn write_index(
         &mut self,
         number: usize,
         index: &Loaded,
-        guests: &[&Guest],
-    ) -> Result<Option<Shelf>, Deposed> {
-        let mut shelf = self.sight.map.shelves().get(&number).cloned().unwrap_or_default();
+        moved_parts: &[&MovedPart],
+    ) -> Result<Option<Forwarding>, Deposed> {
+        let mut forwarding = self.sight.map.forwardings().get(&number).cloned().unwrap_or_default();
         if index.places.is_empty() {
-            return Ok(shelf.without_index());
+            return Ok(forwarding.without_index());
         }
         let nonce = self.leader.around.runtime.random(u64::MAX);
-        let bytes = Shelf::encode(&index.places, &index.strays, nonce);
-        shelf.is_moving = !guests.is_empty() && !planted!("hold-ends-before-the-sources-go");
-        shelf.has_strays |= !guests.is_empty();
-        let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
+        let bytes = Forwarding::encode(&index.places, &index.strays, nonce);
+        forwarding.is_moving =
+            !moved_parts.is_empty() && !planted!("hold-ends-before-the-sources-go");
+        forwarding.has_strays |= !moved_parts.is_empty();
+        let kinds = moved_parts.iter().map(|it| it.kind).filter(|it| it.replaced == number);
         let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
-        shelf.stray_kinds.extend(kinds.map(|it| it.copies));
-        shelf.buckets = (bytes.len() / Shelf::BUCKET_LEN) as u32;
-        shelf.index = self.store(nonce, &bytes, shelf.is_moving).await?;
-        if self.sight.spread(&shelf).0 == 1
+        forwarding.stray_kinds.extend(kinds.map(|it| it.copies));
+        forwarding.buckets = (bytes.len() / Forwarding::BUCKET_LEN) as u32;
+        forwarding.index = self.store(nonce, &bytes, forwarding.is_moving).await?;
+        if self.sight.spread(&forwarding).0 == 1
             && self.has_pairs()
             && !planted!("older-index-is-dropped")
         {
-            self.keep_older(&mut shelf.index, &index.copies);
+            self.keep_older(&mut forwarding.index, &index.copies);
         }
-        Ok(Some(shelf))
+        Ok(Some(forwarding))
     }
 
     /// A rack that has no room for the new index keeps its old one. So its parts are found while the other is out.
@@ -210,16 +215,16 @@ impl Mover<'_> {
         !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty()
     }
 
-    /// Whether a shelf's next index has enough copies. A repair needs only one. A pair that can bear the loss of a
+    /// Whether a forwarding's next index has enough copies. A repair needs only one. A pair that can bear the loss of a
     /// rack must still do so after its move, and no index leaves its second rack for less than a repair.
-    fn is_stored(&self, number: usize, next: &Shelf, guests: &[&Guest]) -> bool {
+    fn is_stored(&self, number: usize, next: &Forwarding, moved_parts: &[&MovedPart]) -> bool {
         let (sight, hosts) = (&self.sight, self.sight.hosts());
         let moves_a_pair =
-            guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
-        let repairs = guests.iter().any(|it| !it.kind.replaces_source)
+            moved_parts.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
+        let repairs = moved_parts.iter().any(|it| !it.kind.replaces_source)
             && !planted!("repair-waits-for-a-second-index");
         let guards_pairs =
-            sight.map.shelves().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
+            sight.map.forwardings().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
                 && sight.spread_of(&sight.index_hosts()).0 > 1
                 && self.has_pairs();
         let needs_two =
@@ -253,7 +258,7 @@ impl Mover<'_> {
             };
             hosts.retain(|&at| at != host);
             let Some(share) = self.share(group, host, Copies::One).await? else { continue };
-            match Porter::on(self.leader, &self.sight.conns[&host], async |it| {
+            match Copier::on(self.leader, &self.sight.conns[&host], async |it| {
                 it.store(share, nonce, bytes).await
             })
             .await
@@ -270,7 +275,7 @@ impl Mover<'_> {
         let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(
             async |parts| {
                 let conn = &self.sight.conns[&parts[0].link.server.into()];
-                let free = Porter::on(self.leader, conn, async |it| it.free(parts).await);
+                let free = Copier::on(self.leader, conn, async |it| it.free(parts).await);
                 let is_told = map::publish(conn, &self.sight.map).await.is_ok();
                 (conn.server, if is_told { free.await.ok() } else { None })
             },
@@ -282,19 +287,20 @@ impl Mover<'_> {
         }
     }
 
-    /// Commits what `change` makes of each server's shelf, if that is news. Gives the servers that have it then.
-    pub(super) async fn change_shelves(
+    /// Commits what `change` makes of each server's forwarding, if that is news. Gives the servers that have it then.
+    pub(super) async fn change_forwardings(
         &mut self,
-        change: impl Fn(usize, Option<&Shelf>) -> Option<Shelf>,
+        change: impl Fn(usize, Option<&Forwarding>) -> Option<Forwarding>,
     ) -> Result<BTreeSet<usize>, Deposed> {
         let map = &self.sight.map;
-        let changes = map.numbers().map(|at| (at, change(at, map.shelves().get(&at))));
-        let changes =
-            Vec::from_iter(changes.filter(|(at, shelf)| shelf.as_ref() != map.shelves().get(at)));
+        let changes = map.numbers().map(|at| (at, change(at, map.forwardings().get(&at))));
+        let changes = Vec::from_iter(
+            changes.filter(|(at, forwarding)| forwarding.as_ref() != map.forwardings().get(at)),
+        );
         if changes.is_empty() {
             return Ok(BTreeSet::new());
         }
-        self.change_map(Command::Shelve { changes }).await
+        self.change_map(Command::Forward { changes }).await
     }
 
     pub(super) async fn change_map(

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 
-pub(super) use crate::guests::{PARTS_AT_ONCE, fetch, slot_of, spot_of};
 use crate::leader::Leader;
-use keelring_protocol::layout::{IndexCopy, ServerState, Shelf, Spot, short_format};
+pub(super) use crate::moved_parts::{PARTS_AT_ONCE, fetch, slot_of, spot_of};
+use keelring_protocol::layout::{Forwarding, IndexCopy, ServerState, Spot, short_format};
 use keelring_protocol::map::{self, Map};
 use keelring_protocol::{Connection, Instant, planted};
 
@@ -25,7 +25,7 @@ const SLOWNESS: Duration = Duration::from_millis(20);
 const BACKLOG: Duration = Duration::from_secs(1);
 const NARROWNESS: Duration = Duration::from_secs(120);
 
-/// The most stored indexes of one shelf.
+/// The most stored indexes of one forwarding.
 pub(super) const INDEX_COPIES_MAX: usize = 3;
 
 #[derive(Default)]
@@ -100,9 +100,9 @@ impl Sight {
             || self.map.latest_format_id(server).map(short_format) != Some(spot.format)
     }
 
-    /// The same for an entry of an index. A rebuilt one has no slot for a guest that is lost.
-    pub fn lacks(&self, guest: Spot) -> bool {
-        self.is_lost(guest) || guest.link.slot == Spot::NO_SLOT
+    /// The same for an entry of an index. A rebuilt one has no slot for a moved part that is lost.
+    pub fn lacks(&self, moved_part: Spot) -> bool {
+        self.is_lost(moved_part) || moved_part.link.slot == Spot::NO_SLOT
     }
 
     /// The way to a place, unless that is silent or lost.
@@ -113,7 +113,7 @@ impl Sight {
             .filter(|it| short_format(it.layout.format_id) == spot.format)
     }
 
-    /// The servers that can get guests. Those with the most room come first.
+    /// The servers that can get moved parts. Those with the most room come first.
     pub fn hosts(&self) -> Vec<usize> {
         let mut hosts = Vec::from_iter(
             self.conns
@@ -178,8 +178,8 @@ impl Sight {
     }
 
     /// The same for the copies of an index that are neither lost nor silent.
-    pub fn spread(&self, shelf: &Shelf) -> (usize, usize) {
-        let servers = shelf
+    pub fn spread(&self, forwarding: &Forwarding) -> (usize, usize) {
+        let servers = forwarding
             .latest()
             .iter()
             .filter(|it| !self.is_lost(it.root))

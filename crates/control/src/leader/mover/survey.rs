@@ -5,9 +5,9 @@ use std::iter::Sum;
 
 use keelring_verbs::WORK_LIST_VERBS_MAX;
 
+use super::copier::has_copier;
 use super::indexes::{Indexes, Unread};
 use super::jobs::{Job, Jobs, Kind};
-use super::porter::has_porter;
 use super::scrub::{Damage, Damaged};
 use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
 use crate::leader::Leader;
@@ -27,7 +27,7 @@ pub(super) struct Findings {
     pub has_all_garbage: bool,
     /// The groups that have a part which could not be judged.
     pub unsettled: BTreeSet<GroupId>,
-    /// The shelves whose indexes know nothing of a guest that is named.
+    /// The forwardings whose indexes know nothing of a moved part that is named.
     pub outdated: BTreeSet<usize>,
     /// Whether one of the parts that were looked at has two copies.
     pub has_a_pair: bool,
@@ -59,12 +59,12 @@ pub(super) async fn survey(
     conn: &Connection,
     (has_pairs, sweeps): (bool, bool),
 ) -> Result<Findings, Fault> {
-    let (server, shelves) = (conn.server, sight.map.shelves());
+    let (server, forwardings) = (conn.server, sight.map.forwardings());
     let wants_all = sweeps || sight.map.server_state(server) == ServerState::Draining;
     let is_wanted = |it: &Group| wants_all || has_pairs && it.exposure.has(server, Copies::Two);
-    // A porter asks its majority after it has taken its seat, so no earlier leader's can come later.
+    // A copier asks its majority after it has taken its seat, so no earlier leader's can come later.
     let has_all_garbage =
-        sweeps && (planted!("sweep-passes-a-porter") || !has_porter(conn).await?);
+        sweeps && (planted!("sweep-passes-a-copier") || !has_copier(conn).await?);
     let mut found = Findings { has_all_garbage, ..Findings::default() };
     let places = leader.read_groups(|groups| {
         let wanted = groups.living().filter(|(_, it)| is_wanted(it));
@@ -87,7 +87,7 @@ pub(super) async fn survey(
         for (&at, head) in slots.iter().zip(heads(conn, slots).await?) {
             let ((group, is_index), source) = (places[&at.word.stamp.group()], spot_of(conn, at));
             if is_index {
-                let is_used = shelves
+                let is_used = forwardings
                     .values()
                     .flat_map(|it| &it.index)
                     .any(|it| (it.nonce, it.root.link.server) == (head.nonce, source.link.server));
@@ -119,11 +119,11 @@ pub(super) async fn survey(
             }
         }
     }
-    // That no index has a guest proves nothing. It is garbage only if it says so itself.
+    // That no index has a moved part proves nothing. It is garbage only if it says so itself.
     for slots in unknown.chunks(PARTS_AT_ONCE) {
         for (&at, part) in slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?) {
             match part
-                .filter(|it| it.is_named && !planted!("unknown-guest-is-freed"))
+                .filter(|it| it.is_named && !planted!("unknown-moved-part-is-freed"))
                 .and_then(|it| it.birth)
             {
                 Some(birth) => {
@@ -152,8 +152,9 @@ fn job_for(
     let (map, from, name) = (&sight.map, usize::from(source.link.server), head.name(source));
     let drains = |server| map.server_state(server) == ServerState::Draining;
     let is_doubted = |name: Name, copies| {
-        let shelf = map.shelves().get(&name.shelf.into()).filter(|_| name.piece == Name::ROOT);
-        shelf.is_some_and(|it| it.doubted.contains(&(group, copies)))
+        let forwarding =
+            map.forwardings().get(&name.forwarding.into()).filter(|_| name.piece == Name::ROOT);
+        forwarding.is_some_and(|it| it.doubted.contains(&(group, copies)))
             && matches!(indexes.find(sight, name), Ok(None))
     };
     if is_doubted(name, head.pair.map_or(Copies::One, |_| Copies::Two))
@@ -174,9 +175,9 @@ fn job_for(
     let Some((pair, twin)) = head.pair.zip(head.twin()) else {
         return Ok(drains(from).then_some((own, job)));
     };
-    let guest = indexes.find(sight, twin)?;
-    let other = guest.unwrap_or(pair.twin).server();
-    let is_lost = guest.map_or(sight.is_lost(pair.twin), |it| sight.lacks(it));
+    let moved_part = indexes.find(sight, twin)?;
+    let other = moved_part.unwrap_or(pair.twin).server();
+    let is_lost = moved_part.map_or(sight.is_lost(pair.twin), |it| sight.lacks(it));
     let own = Kind { copies: Copies::Two, kept: (!is_lost).then_some(other), ..own };
     let lacks_twin = is_lost
         || sight.silent.contains(&other)

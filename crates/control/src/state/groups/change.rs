@@ -151,10 +151,11 @@ impl Groups {
         // A group whose label was spoiled may be this one's namesake.
         let nameless = self.named("").filter(|_| !planted!("nameless-group-is-no-namesake"));
         let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
-        // The joiner may be looking for the parcels of a bygone group.
-        let bygone = self.shadowed_as(&label.name).filter(|_| !planted!("bygone-group-is-no-loss"));
+        // The joiner may be looking for the parcels of an outdated group.
+        let outdated =
+            self.shadowed_as(&label.name).filter(|_| !planted!("outdated-group-is-no-loss"));
         let lost_on =
-            lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
+            lost_on.or(outdated.flat_map(|it| self.living[&it].shares.keys()).next().copied());
         let forgotten = (*self.forgotten_loss).as_ref().filter(|it| !it.1.contains(&label.name));
         let lost_on = lost_on.or(forgotten.map(|it| it.0));
         let (members, shares, exposure) = Default::default();
@@ -187,8 +188,8 @@ impl Groups {
         for (server, place) in group.shares {
             self.ended.insert((server, id), place);
         }
-        if self.bygones.contains_key(&id) {
-            self.bygones.insert(id, true);
+        if self.outdated_groups.contains_key(&id) {
+            self.outdated_groups.insert(id, true);
         }
         if !self.remnants.contains_key(&id) {
             self.remnants.insert(id, group.label);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Exposure, Group, Groups, Left, millis};
-use keelring_protocol::layout::{Bygones, GroupId, Label};
+use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 use keelring_protocol::planted;
 
 /// For so long keep times stand still, so that the jobs can return.
@@ -19,7 +19,7 @@ pub struct ImportedGroups {
     pub living: BTreeMap<GroupId, ImportedGroup>,
     /// The server and the place of each share that an ended group still has.
     pub ended: Vec<(usize, u16, GroupId)>,
-    pub bygones: Bygones,
+    pub outdated_groups: OutdatedGroups,
     pub forgotten_loss: Option<(usize, BTreeSet<String>)>,
     /// No group was born later.
     pub serial: u64,
@@ -40,7 +40,7 @@ impl Groups {
     pub(in crate::state) fn import(&mut self, all: ImportedGroups) {
         (self.now.serial, self.now.decided) = (all.serial + 1, all.serial + 1);
         self.now.grace = if planted!("upgrade-gives-no-grace") { 0 } else { millis(GRACE) };
-        (*self.bygones, *self.forgotten_loss) = (all.bygones, all.forgotten_loss);
+        (*self.outdated_groups, *self.forgotten_loss) = (all.outdated_groups, all.forgotten_loss);
         for (id, ImportedGroup { label, has_name, shares, lost_on, exposure }) in all.living {
             match has_name {
                 true => _ = self.names.insert(label.name.clone(), id),
@@ -54,6 +54,6 @@ impl Groups {
             self.taken.insert((server, place), id);
             self.ended.insert((server, id), place);
         }
-        self.forget(Vec::from_iter(self.bygones.keys().copied()));
+        self.forget(Vec::from_iter(self.outdated_groups.keys().copied()));
     }
 }

@@ -29,7 +29,7 @@ pub(super) use recovery::Trust;
 
 use super::rows::{Row, RowChange, Rows, Table};
 use keelring_protocol::council::decode;
-use keelring_protocol::layout::{Bygones, GroupId, Label};
+use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 
 /// The ids of the clients by which the leader keeps groups for members that it may have forgotten. No process has one.
 pub const PLACEHOLDERS: RangeFrom<u64> = 1 << 63..;
@@ -51,7 +51,7 @@ pub struct Groups {
     shadowed: Row<BTreeSet<GroupId>>,
     /// The groups that have ended, and still have a share.
     remnants: Table<GroupId, Label>,
-    bygones: Row<Bygones>,
+    outdated_groups: Row<OutdatedGroups>,
     /// The group that has each place of each server, under the format that the map has for that server.
     taken: Table<(usize, u16), GroupId>,
     /// Those places whose groups have ended.
@@ -150,7 +150,7 @@ impl Groups {
             &mut self.names,
             &mut self.shadowed,
             &mut self.remnants,
-            &mut self.bygones,
+            &mut self.outdated_groups,
             &mut self.taken,
             &mut self.ended,
             &mut self.unsurveyed,

@@ -1,11 +1,11 @@
 //! Which group a name leads to, and what a close does to that.
 //!
 //! Only wardens that have forgotten something find two living groups of one name. The later-born has the name.
-//! A close makes every earlier namesake *bygone*, whether that lives or has ended and left a share. No join
-//! leads to a bygone group again. The map lists those, so that the servers remind wardens which forget.
+//! A close makes every earlier namesake *outdated*, whether that lives or has ended and left a share. No join
+//! leads to an outdated group again. The map lists those, so that the servers remind wardens which forget.
 
 use super::{Closing, GROUPS_MAX, Groups, INDEXES};
-use keelring_protocol::layout::{Bygones, GroupId, Label};
+use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 use keelring_protocol::planted;
 
 impl Groups {
@@ -25,7 +25,7 @@ impl Groups {
         let is_latest = self.named(name).is_none_or(|rival| {
             self.living[&rival].label.born < *born && !planted!("first-found-has-the-name")
         });
-        if is_latest && !self.bygones.contains_key(&id) {
+        if is_latest && !self.outdated_groups.contains_key(&id) {
             let rival = self.names.insert(name.clone(), id);
             if rival.is_some() || self.shadowed.contains(&id) {
                 self.shadowed.remove(&id);
@@ -62,7 +62,7 @@ impl Groups {
         }
     }
 
-    /// The other groups that a close must make bygone.
+    /// The other groups that a close must make outdated.
     pub fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
         if ["", INDEXES].contains(&name.as_str()) {
             return Vec::new();
@@ -81,13 +81,15 @@ impl Groups {
     pub fn is_open(&self, closing: &Closing) -> bool {
         match self.get(closing.group) {
             Some(group) => group.label.name != INDEXES,
-            None => self.outdated_by(closing).iter().any(|id| !self.bygones.contains_key(id)),
+            None => {
+                self.outdated_by(closing).iter().any(|id| !self.outdated_groups.contains_key(id))
+            }
         }
     }
 
     pub(super) fn close(&mut self, closing: &Closing) {
         for id in self.outdated_by(closing) {
-            self.make_bygone(id, self.get(id).is_none());
+            self.make_outdated(id, self.get(id).is_none());
         }
         if let Some((_, closed)) = self.forgotten_loss.as_mut().filter(|it| it.1.len() < GROUPS_MAX)
         {
@@ -97,8 +99,8 @@ impl Groups {
     }
 
     /// Unless it has ended, the group keeps its members and its parcels.
-    pub(super) fn make_bygone(&mut self, id: GroupId, has_ended: bool) {
-        *self.bygones.entry(id).or_default() |= has_ended;
+    pub(super) fn make_outdated(&mut self, id: GroupId, has_ended: bool) {
+        *self.outdated_groups.entry(id).or_default() |= has_ended;
         if has_ended {
             self.end(id);
         } else if let Some(name) = self.get(id).map(|it| it.label.name.clone()) {
@@ -107,8 +109,8 @@ impl Groups {
         }
     }
 
-    pub(in crate::state) fn bygones(&self) -> &Bygones {
-        &self.bygones
+    pub(in crate::state) fn outdated_groups(&self) -> &OutdatedGroups {
+        &self.outdated_groups
     }
 
     /// Drops what is kept about these groups, if they have ended and no server can have a share of them.
@@ -116,8 +118,8 @@ impl Groups {
         for id in ids {
             if self.get(id).is_none() && self.remains_of(id).next().is_none() {
                 self.remnants.remove(&id);
-                if self.unsurveyed.is_empty() && self.bygones.contains_key(&id) {
-                    self.bygones.remove(&id);
+                if self.unsurveyed.is_empty() && self.outdated_groups.contains_key(&id) {
+                    self.outdated_groups.remove(&id);
                 }
             }
         }

@@ -132,7 +132,7 @@ impl Groups {
         }
         *self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
-        map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
+        map.outdated_groups.iter().for_each(|(&id, &has_ended)| self.make_outdated(id, has_ended));
         if let Some(server) = map.members().next().filter(|_| trust == Trust::Behind) {
             (self.now.grace, self.now.trust) = (millis(LONG_GRACE), trust);
             self.doubt_all(server);
@@ -200,7 +200,9 @@ impl Groups {
                 unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
             }
         }
-        self.forget(Vec::from_iter(self.remnants.keys().chain(self.bygones.keys()).copied()));
+        self.forget(Vec::from_iter(
+            self.remnants.keys().chain(self.outdated_groups.keys()).copied(),
+        ));
     }
 
     /// Ends a group that has no live share. A job that comes back for its parcels must hear if they `may_be_lost`.
@@ -240,7 +242,7 @@ impl Groups {
             let id = word.group;
             let has_ended = word.state != GroupState::Live
                 || self.remains_of(id).next().is_some()
-                || self.bygones.get(&id) == Some(&true);
+                || self.outdated_groups.get(&id) == Some(&true);
             if word.state != GroupState::Free {
                 if let Some(former) = self.taken.insert((server, place), id).filter(|&it| it != id)
                 {

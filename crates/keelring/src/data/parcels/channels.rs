@@ -7,7 +7,7 @@ use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Delay;
-use keelring_protocol::layout::{Layout, Shelves};
+use keelring_protocol::layout::{Forwardings, Layout};
 use keelring_protocol::{Instant, ServerId, ServerSet, planted};
 use keelring_verbs::channel::{Direction, Extent};
 
@@ -76,8 +76,8 @@ impl Remote for ChannelReader<'_> {
         }
     }
 
-    fn shelves(&self) -> Arc<Shelves> {
-        self.shared.cache.shelves.load_full()
+    fn forwardings(&self) -> Arc<Forwardings> {
+        self.shared.cache.forwardings.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {

@@ -19,7 +19,7 @@ use super::shortage::Shortage;
 use super::sync::CURSORS;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
-use crate::layout::Shelves;
+use crate::layout::Forwardings;
 use crate::{HeldPage, Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop of a slow grab. Its buffer is on the stack, which is cold in a thread that has just
@@ -55,8 +55,8 @@ pub struct Cache<P: ?Sized> {
     pub(super) counters: CachePadded<Counters>,
     pub(super) servers: ServerTable<ServerCache>,
     pub(super) elsewhere: Elsewhere,
-    /// The shelves of the client's map, by which workers find parcels.
-    pub shelves: ArcSwap<Shelves>,
+    /// The forwardings of the client's map, by which workers find parcels.
+    pub forwardings: ArcSwap<Forwardings>,
     platform: P,
 }
 
@@ -79,7 +79,7 @@ impl<P: Platform> Cache<P> {
             counters: CachePadded::default(),
             servers: Default::default(),
             elsewhere: Elsewhere::default(),
-            shelves: ArcSwap::default(),
+            forwardings: ArcSwap::default(),
             platform,
         }
     }

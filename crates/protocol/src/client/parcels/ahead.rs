@@ -80,7 +80,7 @@ impl Announcements {
     ) -> Result<Result<bool, ParcelError>, Fault> {
         let (needed, reach) = (seals.iter().map(|it| it.slots()).sum::<usize>(), seals[0].reach());
         if reach == Reach::Direct {
-            seat.trim_stock(conn, |_, at| !conn.layout.is_annexed(at.slot)).await?;
+            seat.trim_stock(conn, |_, at| !conn.layout.is_extended(at.slot)).await?;
         }
         let mut stocked = seat.stock_of(share).count();
         if stocked >= needed {

@@ -1,4 +1,4 @@
-//! Looking names up in the index of a shelf.
+//! Looking names up in the index of a forwarding.
 //!
 //! An index is a regular tree on one server, so a reader fetches only the parts above the buckets that it
 //! needs. The checksums of a part and of a bucket cover their places, so no slot's word is read.
@@ -9,9 +9,9 @@ use super::Failure;
 use super::remote::{Remote, Span, layout_of, read_pointers};
 use crate::ServerSet;
 use crate::client::transfer::Delay;
-use crate::layout::{Index, IndexCopy, Link, Name, PAGE_SIZE, Part, Shelf, Strays};
+use crate::layout::{Forwarding, Index, IndexCopy, Link, Name, PAGE_SIZE, Part, Strays};
 
-const BUCKETS_IN_A_PAGE: usize = PAGE_SIZE / Shelf::BUCKET_LEN;
+const BUCKETS_IN_A_PAGE: usize = PAGE_SIZE / Forwarding::BUCKET_LEN;
 
 /// Gives at least those entries that have the names, from any of these copies of one index.
 pub(super) async fn look_up<R: Remote>(
@@ -48,7 +48,7 @@ pub(super) async fn look_up<R: Remote>(
 async fn read_buckets<R: Remote>(
     remote: &R,
     IndexCopy { root, nonce }: IndexCopy,
-    (shelf, hurried): (u16, ServerSet),
+    (forwarding, hurried): (u16, ServerSet),
     names: &[Name],
 ) -> Result<Option<(Index, Strays)>, R::Error> {
     let server = root.server();
@@ -75,8 +75,8 @@ async fn read_buckets<R: Remote>(
         Ok(parts.collect::<Option<BTreeMap<usize, Part>>>())
     };
     let Some(mut parts) = read_level([(0, root.link)].into()).await? else { return Ok(None) };
-    let count = (parts[&0].len / Shelf::BUCKET_LEN as u64) as u32;
-    let buckets = BTreeSet::from_iter(names.iter().map(|&name| Shelf::bucket_of(name, count)));
+    let count = (parts[&0].len / Forwarding::BUCKET_LEN as u64) as u32;
+    let buckets = BTreeSet::from_iter(names.iter().map(|&name| Forwarding::bucket_of(name, count)));
     // `reach` is how many buckets lie below one part of the level.
     let mut reach = Part::PAGES_MAX * BUCKETS_IN_A_PAGE;
     while reach < count as usize {
@@ -93,11 +93,11 @@ async fn read_buckets<R: Remote>(
     }
     let addresses = buckets.iter().map(|bucket| {
         let page = parts[&(bucket / reach)].pages.get(bucket % reach / BUCKETS_IN_A_PAGE)?;
-        Some(layout.page(*page) + (bucket % BUCKETS_IN_A_PAGE * Shelf::BUCKET_LEN) as u64)
+        Some(layout.page(*page) + (bucket % BUCKETS_IN_A_PAGE * Forwarding::BUCKET_LEN) as u64)
     });
     let Some(addresses) = addresses.collect() else { return Ok(None) };
-    let bytes = read(addresses, Shelf::BUCKET_LEN).await?;
-    let each = buckets.iter().zip(bytes.chunks(Shelf::BUCKET_LEN));
-    let entries = each.map(|(&number, bytes)| Shelf::decode(shelf, nonce, number, bytes));
-    Ok(entries.collect::<Option<Vec<_>>>().map(|all| Shelf::sort(all.into_iter().flatten())))
+    let bytes = read(addresses, Forwarding::BUCKET_LEN).await?;
+    let each = buckets.iter().zip(bytes.chunks(Forwarding::BUCKET_LEN));
+    let entries = each.map(|(&number, bytes)| Forwarding::decode(forwarding, nonce, number, bytes));
+    Ok(entries.collect::<Option<Vec<_>>>().map(|all| Forwarding::sort(all.into_iter().flatten())))
 }

@@ -1,7 +1,7 @@
 //! Finding parts by their names, wherever the wardens have moved them, and choosing between two copies.
 //!
 //! A part that is found counts at once. A part that is missing or marked counts only if its server, asked
-//! afterwards, has no map in which a shelf of that part differs or is moving. The wardens publish such a
+//! afterwards, has no map in which a forwarding of that part differs or is moving. The wardens publish such a
 //! map on the server that they copy from, before they look whether the source is still there.
 //!
 //! One missing copy says nothing of the other, since a group ends server by server. So both are asked.
@@ -19,7 +19,7 @@ use super::remote::{
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves, Spot, Strays};
+use crate::layout::{Copies, Forwarding, Forwardings, Name, ShareWord, Spot, Strays};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -48,21 +48,21 @@ impl Finding {
     }
 }
 
-fn as_guest(copy: Sought, Spot { link, format }: Spot) -> Sought {
-    Sought { link, source: Source::Format(format), has_stamp: true, is_guest: true, ..copy }
+fn as_moved_part(copy: Sought, Spot { link, format }: Spot) -> Sought {
+    Sought { link, source: Source::Format(format), has_stamp: true, is_moved_part: true, ..copy }
 }
 
 /// One attempt of a call, under one map.
 pub(super) struct Lookup<'a, R> {
     pub remote: &'a R,
-    pub shelves: Arc<Shelves>,
+    pub forwardings: Arc<Forwardings>,
     /// What needs one of these servers fails without a READ.
     pub silent: ServerSet,
 }
 
 impl<'a, R: Remote> Lookup<'a, R> {
     pub fn new(remote: &'a R, silent: ServerSet) -> Self {
-        Lookup { remote, shelves: remote.shelves(), silent }
+        Lookup { remote, forwardings: remote.forwardings(), silent }
     }
 
     pub fn delay(&self, server: usize) -> Delay {
@@ -72,15 +72,17 @@ impl<'a, R: Remote> Lookup<'a, R> {
 
     /// What we rely on when we look for these copies.
     pub fn premise<'b>(&self, copies: impl IntoIterator<Item = &'b Sought>) -> Premise {
-        let numbers = copies.into_iter().map(|it| it.name.shelf.into()).collect();
-        Premise { shelves: self.shelves.clone(), numbers }
+        let numbers = copies.into_iter().map(|it| it.name.forwarding.into()).collect();
+        Premise { forwardings: self.forwardings.clone(), numbers }
     }
 
-    fn shelf(&self, copy: &Sought) -> Option<&Shelf> {
-        self.shelves.get(&copy.name.shelf.into()).filter(|shelf| !shelf.index.is_empty())
+    fn forwarding(&self, copy: &Sought) -> Option<&Forwarding> {
+        self.forwardings
+            .get(&copy.name.forwarding.into())
+            .filter(|forwarding| !forwarding.index.is_empty())
     }
 
-    /// Gives those of the copies that have moved their new places. Names the shelves that cannot be read.
+    /// Gives those of the copies that have moved their new places. Names the forwardings that cannot be read.
     pub async fn locate<'b>(
         &self,
         copies: impl Iterator<Item = &'b mut Sought>,
@@ -88,25 +90,26 @@ impl<'a, R: Remote> Lookup<'a, R> {
         Ok(self.consult(copies, Goal::All).await?.0)
     }
 
-    /// The same, which also gives their stray guests. A reader tries older indexes if it cannot have the latest.
+    /// The same, which also gives their stray moved parts. A reader tries older indexes if it cannot have the latest.
     async fn consult<'b>(
         &self,
         copies: impl Iterator<Item = &'b mut Sought>,
         goal: Goal,
     ) -> Result<(BTreeMap<u16, Failure>, Strays), R::Error> {
-        let (mut by_shelf, mut failures) = (BTreeMap::<u16, Vec<_>>::new(), BTreeMap::new());
-        for copy in copies.filter(|copy| self.shelf(copy).is_some()) {
-            by_shelf.entry(copy.name.shelf).or_default().push(copy);
+        let (mut by_forwarding, mut failures) = (BTreeMap::<u16, Vec<_>>::new(), BTreeMap::new());
+        for copy in copies.filter(|copy| self.forwarding(copy).is_some()) {
+            by_forwarding.entry(copy.name.forwarding).or_default().push(copy);
         }
         let mut all_strays = Strays::new();
-        for (number, mut copies) in by_shelf {
+        for (number, mut copies) in by_forwarding {
             let names = Vec::from_iter(copies.iter().map(|it| it.name));
-            for stored in self.shelves[&number.into()].usable() {
+            for stored in self.forwardings[&number.into()].usable() {
                 match look_up(self.remote, (number, stored), &names, self.silent).await? {
                     Ok((index, strays)) => {
                         for copy in &mut copies {
-                            **copy =
-                                index.get(&copy.name).map_or(**copy, |&at| as_guest(**copy, at));
+                            **copy = index
+                                .get(&copy.name)
+                                .map_or(**copy, |&at| as_moved_part(**copy, at));
                         }
                         all_strays.extend(strays);
                         break;
@@ -124,7 +127,8 @@ impl<'a, R: Remote> Lookup<'a, R> {
     /// Whether a copy of a part with so many copies may have been replaced, and yet be where it was sealed.
     fn may_be_stray(&self, copy: &Sought, count: usize) -> bool {
         let copies = if count > 1 { Copies::Two } else { Copies::One };
-        !copy.is_guest && self.shelf(copy).is_some_and(|it| it.stray_kinds.contains(&copies))
+        !copy.is_moved_part
+            && self.forwarding(copy).is_some_and(|it| it.stray_kinds.contains(&copies))
     }
 
     /// Makes the `unread` of each open finding the places at which to look.
@@ -137,10 +141,11 @@ impl<'a, R: Remote> Lookup<'a, R> {
         let open = findings.iter_mut().filter(|it| !it.has(goal));
         let (failures, strays) = self.consult(open.flat_map(|it| &mut it.unread), goal).await?;
         for (it, copies) in findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal)) {
-            it.failure = copies.iter().find_map(|copy| failures.get(&copy.name.shelf)).copied();
+            it.failure =
+                copies.iter().find_map(|copy| failures.get(&copy.name.forwarding)).copied();
             let may_guess = goal == Goal::Whole && !planted!("reader-needs-the-latest-index");
             it.unread.retain(|copy| {
-                !failures.contains_key(&copy.name.shelf)
+                !failures.contains_key(&copy.name.forwarding)
                     || may_guess && !self.may_be_stray(copy, copies.len())
             });
             let needs_strays = goal == Goal::All && !planted!("free-leaves-a-stray");
@@ -148,9 +153,10 @@ impl<'a, R: Remote> Lookup<'a, R> {
                 if self.may_be_stray(root, copies.len()) && !it.unread.contains(root) {
                     it.unread.push(*root);
                 }
-                let guests =
-                    strays.get(&root.name).filter(|_| !planted!("free-leaves-a-stray-guest"));
-                it.unread.extend(guests.into_iter().flatten().map(|&at| as_guest(*root, at)));
+                let moved_parts =
+                    strays.get(&root.name).filter(|_| !planted!("free-leaves-a-stray-moved-part"));
+                it.unread
+                    .extend(moved_parts.into_iter().flatten().map(|&at| as_moved_part(*root, at)));
             }
         }
         Ok(())
@@ -160,14 +166,15 @@ impl<'a, R: Remote> Lookup<'a, R> {
     pub async fn find(&self, wanted: &[Wanted], goal: Goal) -> Outcomes<Finding, R> {
         let start = |copies: &Wanted| Finding { unread: copies.clone(), ..Finding::default() };
         let mut findings = Vec::from_iter(wanted.iter().map(start));
-        if !self.shelves.is_empty() {
+        if !self.forwardings.is_empty() {
             // A number that has been given to a new server has mostly parts that never moved.
             let is_at_home = |it: &Sought| {
                 self.delay(it.server()).is_prompt()
-                    && (self.shelf(it).is_none_or(|it| !it.has_strays) || planted!("stray-is-read"))
+                    && (self.forwarding(it).is_none_or(|it| !it.has_strays)
+                        || planted!("stray-is-read"))
             };
             let guess = |it: &Finding| {
-                let is_in_doubt = it.unread.iter().any(|copy| self.shelf(copy).is_some());
+                let is_in_doubt = it.unread.iter().any(|copy| self.forwarding(copy).is_some());
                 usize::from(goal == Goal::Whole && is_in_doubt && it.unread.iter().all(is_at_home))
             };
             self.read(&mut findings, goal, guess).await?;
@@ -196,7 +203,7 @@ impl<'a, R: Remote> Lookup<'a, R> {
         // A free that has failed may have missed a stray, which a reader with an older map can still use.
         for (it, copies) in findings.iter_mut().zip(wanted).filter(|_| goal == Goal::Whole) {
             let is_marked = !it.found.is_empty() && !it.has(goal) && it.failure.is_none();
-            let has_strays = |copy| self.shelf(copy).is_some_and(|it| it.has_strays);
+            let has_strays = |copy| self.forwarding(copy).is_some_and(|it| it.has_strays);
             if is_marked && copies.iter().any(has_strays) && !planted!("marks-outweigh-a-stray") {
                 it.failure = match Box::pin(self.find(std::slice::from_ref(copies), Goal::All))
                     .await?
@@ -267,10 +274,10 @@ impl<'a, R: Remote> Lookup<'a, R> {
 
     /// Whether a root may be a stray of a freed parcel. Its share's word says whose it is.
     async fn is_doubted(&self, copy: &Sought, found: &FoundPart) -> Result<bool, R::Error> {
-        let Some(Shelf { doubted, .. }) = self.shelves.get(&copy.server()) else {
+        let Some(Forwarding { doubted, .. }) = self.forwardings.get(&copy.server()) else {
             return Ok(false);
         };
-        if doubted.is_empty() || copy.is_guest || copy.name.piece != Name::ROOT {
+        if doubted.is_empty() || copy.is_moved_part || copy.name.piece != Name::ROOT {
             return Ok(false);
         }
         let (address, mut word) = (found.layout.group_word(found.stamp.group()), [0; 8]);
@@ -290,7 +297,7 @@ impl<'a, R: Remote> Lookup<'a, R> {
         let mut denials = BTreeMap::<(usize, Option<u64>), Denial>::new();
         for (it, copies) in findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal)) {
             let own = self.premise(copies);
-            it.failure = it.failure.or(own.expect_in(&self.shelves).err());
+            it.failure = it.failure.or(own.expect_in(&self.forwardings).err());
             let missing =
                 it.lacks.iter().map(|(at, lack)| (at.server(), lack.format_id, at.source));
             let marked = it.found.iter().filter(|_| goal == Goal::Whole);

@@ -26,7 +26,7 @@ use arc_swap::ArcSwap;
 use super::lookup::{Finding, Goal, Lookup};
 use super::remote::{FoundPart, LEVELS_MAX, Outcomes, Remote, Sought, Span, layout_of, prepare};
 use super::{Failure, ParcelError, ParcelRef};
-use crate::layout::{Link, Name, PAGE_SIZE, Shelves, Slot, Spot};
+use crate::layout::{Forwardings, Link, Name, PAGE_SIZE, Slot, Spot};
 use crate::{ServerSet, planted};
 use reading::{Damaged, Reading};
 
@@ -44,7 +44,7 @@ pub struct Manifest {
 /// One copy of each part, as some map had them.
 #[derive(Debug)]
 struct Plan {
-    shelves: Arc<Shelves>,
+    forwardings: Arc<Forwardings>,
     /// The root comes first.
     parts: Vec<Located>,
     /// For each position in the parcel, the number of a part and a page's address.
@@ -64,7 +64,7 @@ struct Located {
     /// The address and the value of its slot's word, and of the first word of its body. That one shows a
     /// mark, and another part whose stamp has come round.
     words: [(u64, u64); 2],
-    /// The same for an annexed slot's pointer. That slot's next part leaves the old body as it is.
+    /// The same for an extended slot's pointer. That slot's next part leaves the old body as it is.
     pointer: Option<(u64, u64)>,
 }
 
@@ -140,8 +140,9 @@ impl Manifest {
             wanted.sort_unstable();
             wanted.dedup();
         }
-        let manifest =
-            |(tree, at): (Result<Vec<_>, _>, _)| Manifest::from_parts(at, &tree?, &lookup.shelves);
+        let manifest = |(tree, at): (Result<Vec<_>, _>, _)| {
+            Manifest::from_parts(at, &tree?, &lookup.forwardings)
+        };
         Ok(trees.into_iter().zip(references.iter().copied()).map(manifest).collect())
     }
 
@@ -149,7 +150,7 @@ impl Manifest {
     fn from_parts(
         reference: ParcelRef,
         found: &[(FoundPart, Option<u16>)],
-        shelves: &Arc<Shelves>,
+        forwardings: &Arc<Forwardings>,
     ) -> Result<Manifest, Failure> {
         let (mut parts, mut placed) = (Vec::new(), Vec::new());
         for (number, &(FoundPart { link, stamp, ref layout, ref part, body, pointer, .. }, twin)) in
@@ -173,7 +174,8 @@ impl Manifest {
         }
         let sums = placed.iter().map(|(.., sum)| *sum).collect::<Option<_>>().unwrap_or_default();
         let pages = placed.into_iter().map(|(_, page, _)| page).collect();
-        let plan = ArcSwap::from_pointee(Plan { shelves: shelves.clone(), parts, pages, sums });
+        let plan =
+            ArcSwap::from_pointee(Plan { forwardings: forwardings.clone(), parts, pages, sums });
         Ok(Manifest { reference, key: found[0].0.part.key.clone().unwrap_or_default(), plan })
     }
 
@@ -277,19 +279,23 @@ impl Manifest {
 
 impl Plan {
     /// Whether no part of any parcel has moved since the plan was made. Otherwise a pair's twins may be elsewhere.
-    fn knows_all_moves(&self, now: &Arc<Shelves>) -> bool {
-        Arc::ptr_eq(&self.shelves, now)
-            || self.shelves == *now
+    fn knows_all_moves(&self, now: &Arc<Forwardings>) -> bool {
+        Arc::ptr_eq(&self.forwardings, now)
+            || self.forwardings == *now
             || planted!("open-pair-misses-its-twins-move")
             || planted!("open-parcel-reads-a-stray")
     }
 
     /// Whether a part may have been replaced, or has a twin that would answer much sooner.
     fn is_outdated<R: Remote>(&self, lookup: &Lookup<'_, R>, part: &Located) -> bool {
-        let [then, now] = [&self.shelves, &lookup.shelves]
-            .map(|shelves| shelves.get(&part.name.shelf.into()).map_or(&[][..], |it| &it.index));
-        let [doubts_then, doubts] = [&self.shelves, &lookup.shelves].map(|shelves| {
-            shelves.get(&part.name.shelf.into()).map(|it| &it.doubted).filter(|it| !it.is_empty())
+        let [then, now] = [&self.forwardings, &lookup.forwardings].map(|forwardings| {
+            forwardings.get(&part.name.forwarding.into()).map_or(&[][..], |it| &it.index)
+        });
+        let [doubts_then, doubts] = [&self.forwardings, &lookup.forwardings].map(|forwardings| {
+            forwardings
+                .get(&part.name.forwarding.into())
+                .map(|it| &it.doubted)
+                .filter(|it| !it.is_empty())
         });
         let is_better =
             |twin: u16| lookup.delay(twin.into()).beats(lookup.delay(part.link.server.into()));
@@ -312,7 +318,7 @@ async fn read_once<R: Remote>(
             let parts = reading.locate();
             let is_current = || {
                 (reads[number].0.reference.twin.is_none()
-                    || reading.plan.knows_all_moves(&lookup.shelves))
+                    || reading.plan.knows_all_moves(&lookup.forwardings))
                     && !parts.iter().any(|part| reading.plan.is_outdated(lookup, part))
             };
             if !choosy || is_current() {

@@ -10,7 +10,7 @@
 //! | 3. commit | WRITE the body and a record; CAS the lease word  | WRITE a record; CAS the lease word |
 //! | 4. finish | FILLING to FULL; then READ the share's word      | TAKING to EMPTY |
 //!
-//! The body of an annexed part lies in a page, which moves in the same commit as the part's other pages.
+//! The body of an extended part lies in a page, which moves in the same commit as the part's other pages.
 
 use keelring_verbs::WorkList;
 
@@ -56,9 +56,9 @@ pub async fn claim_for_parts(
         (work.cas(layout.slot(at.slot), at.word.word(), word.word()), SlotRef { word, ..*at })
     };
     let (found, claims): (Vec<_>, Vec<_>) = empty.iter().map(claim).unzip();
-    // Whoever closes an annex after this READ finds our claims there, and so does whoever ends the group.
-    let last = claims.iter().map(|at| at.slot).max().filter(|&slot| layout.is_annexed(slot));
-    let extent = last.filter(|_| !planted!("seal-into-a-closed-annex")).map(|last| {
+    // Whoever closes an extension after this READ finds our claims there, and so does whoever ends the group.
+    let last = claims.iter().map(|at| at.slot).max().filter(|&slot| layout.is_extended(slot));
+    let extent = last.filter(|_| !planted!("seal-into-a-closed-extension")).map(|last| {
         work.fence();
         (last, work.read_word(Layout::EXTENT))
     });
@@ -79,10 +79,10 @@ pub async fn claim_for_parts(
         return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
     }
     if let Some((last, extent)) = extent
-        && !layout.annexed_slots(0..Extent(replies.word(extent)).open(layout)).contains(&last)
+        && !layout.extended_slots(0..Extent(replies.word(extent)).open(layout)).contains(&last)
     {
-        conn.took(Branch::AnnexClosedOnSealer);
-        conn.groups.annex.set(None);
+        conn.took(Branch::ExtensionClosedOnSealer);
+        conn.groups.extension.set(None);
         conn.groups.vacancies.take();
         return seat.unclaim(conn).await.map(|()| Ok(Vec::new()));
     }
@@ -91,7 +91,7 @@ pub async fn claim_for_parts(
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
 /// whether the commit won. If the session breaks, it says so after the resume. This gives whether the share
-/// was seen open after step 4. A part for an annexed slot has one more held page, the last, for its body.
+/// was seen open after step 4. A part for an extended slot has one more held page, the last, for its body.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
@@ -167,22 +167,22 @@ pub async fn free(
     // Only a pointer that was read after the claim is sure to be that of the claimed part.
     let mut work = WorkList::labelled("free.claim");
     let follow = |(at, &read): (&SlotRef, _)| {
-        let pointer = replies.words(read).next().filter(|_| layout.is_annexed(at.slot))?;
+        let pointer = replies.words(read).next().filter(|_| layout.is_extended(at.slot))?;
         let page = layout.pointed_page(pointer);
         Some((page, work.read(layout.page(page), Part::LEN)))
     };
-    let annexed = Vec::from_iter(parts.iter().zip(&reads).map(follow));
+    let extended = Vec::from_iter(parts.iter().zip(&reads).map(follow));
     let bodies = match work.is_empty() {
         true => None,
         false => Some(seat.claim(conn, work, &claims).await?),
     };
     let pages_of = |index: usize| {
-        let annexed = annexed[index].zip(bodies.as_ref());
-        let body = annexed.map_or(replies.bytes(reads[index]), |((_, read), it)| it.bytes(read));
+        let extended = extended[index].zip(bodies.as_ref());
+        let body = extended.map_or(replies.bytes(reads[index]), |((_, read), it)| it.bytes(read));
         let part = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?;
         let mut pages = part.pages.clone();
-        pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
-        Some((pages, annexed.map(|((page, _), _)| (page, part))))
+        pages.extend(extended.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
+        Some((pages, extended.map(|((page, _), _)| (page, part))))
     };
 
     // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.

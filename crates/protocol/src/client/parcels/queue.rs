@@ -142,13 +142,13 @@ impl PartQueue {
         refiller: &Refiller,
     ) -> Result<(), Fault> {
         let is_cramped =
-            conn.now() < self.cramped_until.get() && !planted!("seal-insists-on-an-annex");
+            conn.now() < self.cramped_until.get() && !planted!("seal-insists-on-an-extension");
         if is_cramped {
-            self.waiting.borrow().iter().for_each(|request| request.forgo_annexes());
+            self.waiting.borrow().iter().for_each(|request| request.forgo_extensions());
         }
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
-        let reach = if is_cramped { Reach::Direct } else { Reach::Annexes };
+        let reach = if is_cramped { Reach::Direct } else { Reach::Extensions };
         let outcome = match begun.first().map(|first| first.share()) {
             None => self.announced.claim_ahead(conn, seat, reach).await,
             Some(Some(share)) => self.seal((conn, seat, refiller), share, &begun).await,

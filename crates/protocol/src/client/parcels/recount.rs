@@ -51,7 +51,7 @@ pub async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
         // An empty slot keeps its stamp, and so shows a part that has come and gone.
         let mut slots = conn.read_slots(steps::GROUP_READ, conn.layout.table()).await?;
         slots.retain(|at| at.word.stamp.group() == number);
-        slots.extend(conn.read_annexed(steps::GROUP_READ, |it| it.stamp.group() == number).await?);
+        slots.extend(conn.read_extended(steps::GROUP_READ, |it| it.stamp.group() == number).await?);
         Ok::<_, Fault>(slots)
     };
     // The count is read between two equal tables, so it belongs to the parts that they show.
@@ -72,7 +72,7 @@ pub async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     for slots in used.chunks(READS_MAX) {
         let parts = conn.read_parts(steps::GROUP_READ, slots).await?;
         pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();
-        pages += slots.iter().filter(|at| conn.layout.is_annexed(at.slot)).count() as u64;
+        pages += slots.iter().filter(|at| conn.layout.is_extended(at.slot)).count() as u64;
     }
     if read_slots().await? != slots || read_share().await?.word != place.word {
         return Ok(false);
@@ -94,7 +94,7 @@ pub async fn raise_counts(conn: &Connection) -> Result<bool, Fault> {
         });
         for slots in new.chunks(READS_MAX) {
             for (at, part) in slots.iter().zip(conn.read_parts(steps::GROUP_READ, slots).await?) {
-                let body = usize::from(conn.layout.is_annexed(at.slot));
+                let body = usize::from(conn.layout.is_extended(at.slot));
                 sizes.insert((at.slot, at.word.word()), body + part.map_or(0, |it| it.pages.len()));
             }
         }

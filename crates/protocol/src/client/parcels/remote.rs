@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Failure, ParcelRef};
 use crate::client::transfer::Delay;
-use crate::layout::{Head, Layout, Link, Name, Part, Shelves, Slot, SlotState, Spot, Stamp};
+use crate::layout::{Forwardings, Head, Layout, Link, Name, Part, Slot, SlotState, Spot, Stamp};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// No parcel has more levels of links than this, since that many would name more pages than exist.
@@ -31,19 +31,19 @@ pub type Reads<'a> = (&'a [Span], &'a mut [u8]);
 /// How a call has ended for each of its parcels. The outer error is that of a failed READ.
 pub type Outcomes<T, R> = Result<Vec<Result<T, Failure>>, <R as Remote>::Error>;
 
-/// The shelves by which some parts were looked up.
+/// The forwardings by which some parts were looked up.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Premise {
-    pub shelves: Arc<Shelves>,
+    pub forwardings: Arc<Forwardings>,
     pub numbers: BTreeSet<usize>,
 }
 
 impl Premise {
-    /// Fails if a part may be elsewhere according to these shelves.
-    pub fn expect_in(&self, now: &Shelves) -> Result<(), Failure> {
+    /// Fails if a part may be elsewhere according to these forwardings.
+    pub fn expect_in(&self, now: &Forwardings) -> Result<(), Failure> {
         let holds = |number| {
             let is_moving = now.get(number).is_some_and(|it| it.is_moving);
-            (now.get(number) == self.shelves.get(number) || planted!("moved-part-is-gone"))
+            (now.get(number) == self.forwardings.get(number) || planted!("moved-part-is-gone"))
                 && (!is_moving || planted!("free-passes-a-move"))
         };
         self.numbers.iter().all(holds).then_some(()).ok_or(Failure::MOVING)
@@ -69,8 +69,8 @@ pub trait Remote {
     /// Hears that a server is about to be read, so that the ways to many servers can open together.
     fn prepare(&self, _server: usize) {}
 
-    /// The shelves of the newest map that is at hand.
-    fn shelves(&self) -> Arc<Shelves>;
+    /// The forwardings of the newest map that is at hand.
+    fn forwardings(&self) -> Arc<Forwardings>;
 
     /// How soon a server is likely to answer.
     fn delay(&self, _server: usize) -> Delay {
@@ -137,7 +137,7 @@ pub(super) struct Sought {
     pub source: Source,
     pub has_stamp: bool,
     /// Whether the link comes from an index.
-    pub is_guest: bool,
+    pub is_moved_part: bool,
 }
 
 /// All copies of one part.
@@ -146,8 +146,8 @@ pub(super) type Wanted = SmallVec<[Sought; 2]>;
 impl Sought {
     /// A copy at the place where it was sealed. The `parcel` is a nonce and a length.
     pub fn new(link: Link, piece: u32, (nonce, len): (u64, u64), source: Source) -> Sought {
-        let name = Name { shelf: link.server, nonce, piece };
-        Sought { name, link, len, source, has_stamp: true, is_guest: false }
+        let name = Name { forwarding: link.server, nonce, piece };
+        Sought { name, link, len, source, has_stamp: true, is_moved_part: false }
     }
 
     pub fn roots(&ParcelRef { root, twin, nonce, len }: &ParcelRef) -> Wanted {
@@ -175,7 +175,7 @@ pub(super) struct FoundPart {
     pub part: Part,
     /// The address of its body, and the word there. That has the checksum and half of the nonce.
     pub body: (u64, u64),
-    /// Its slot's pointer, if that is annexed.
+    /// Its slot's pointer, if that is extended.
     pub pointer: Option<u64>,
 }
 
@@ -294,7 +294,7 @@ pub(super) async fn read_parts<R: Remote>(
             (part.head().name(Spot { link, format: 0 }), part.len, part.birth.is_some())
         };
         match layout.decode_part(link.slot, stamp, body) {
-            Some(part) if facts(&part) == (at.name, at.len, at.is_guest) => {
+            Some(part) if facts(&part) == (at.name, at.len, at.is_moved_part) => {
                 let (layout, body) = (*layout, (layout.part_at(link.slot, pointer), first));
                 found[number] = Ok(FoundPart { link, layout, state, stamp, part, body, pointer });
             }
@@ -305,7 +305,7 @@ pub(super) async fn read_parts<R: Remote>(
     Ok(found)
 }
 
-/// Reads the pointers of those slots that are annexed. That takes no round trip if none is.
+/// Reads the pointers of those slots that are extended. That takes no round trip if none is.
 pub(super) async fn read_pointers<'a, R: Remote>(
     remote: &R,
     places: impl Iterator<Item = (Link, &'a Layout)> + Clone,

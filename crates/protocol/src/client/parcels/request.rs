@@ -27,7 +27,7 @@ pub(super) enum PartMove {
     Free(Placed),
 }
 
-/// Whether a seal gets the pages for the bodies of its annexed parts.
+/// Whether a seal gets the pages for the bodies of its extended parts.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Supply {
     #[default]
@@ -82,10 +82,10 @@ impl PartRequest {
     }
 
     pub fn reach(&self) -> Reach {
-        if self.supply.get() == Supply::Refused { Reach::Direct } else { Reach::Annexes }
+        if self.supply.get() == Supply::Refused { Reach::Direct } else { Reach::Extensions }
     }
 
-    pub fn forgo_annexes(&self) {
+    pub fn forgo_extensions(&self) {
         self.supply.set(Supply::Refused);
     }
 
@@ -106,9 +106,9 @@ impl PartRequest {
         commit: u64,
     ) -> Option<Vec<(SlotRef, Part, Vec<HeldPage>)>> {
         let PartMove::Seal { lease, parts, .. } = &self.work else { return None };
-        let is_annexed = |at: &&SlotRef| conn.layout.is_annexed(at.slot);
+        let is_extended = |at: &&SlotRef| conn.layout.is_extended(at.slot);
         let (mut bodies, count) =
-            (self.bodies.borrow_mut(), claims.iter().filter(is_annexed).count());
+            (self.bodies.borrow_mut(), claims.iter().filter(is_extended).count());
         while bodies.len() < count {
             let Some(page) = refiller.pop_for_body(lease.server_id()) else {
                 self.supply.set(Supply::Awaited);
@@ -121,7 +121,7 @@ impl PartRequest {
         let mut bodies = bodies.iter();
         let mut filled =
             Vec::from_iter(claims.iter().zip(parts.clone()).map(|(at, (part, mut held))| {
-                held.extend(bodies.by_ref().take(is_annexed(&at).into()));
+                held.extend(bodies.by_ref().take(is_extended(&at).into()));
                 (*at, part, held)
             }));
         let server = conn.server as u16;

@@ -2,7 +2,7 @@
 //!
 //! A part has a [`SealedBy`]: its sealer, and the server on which the first root is to be. That root is
 //! sealed last, under the lease that the sealer had there before it sealed any part. So once the sealer
-//! has no seat on that server, the root is in the table or in the shelf's index, or else never will be.
+//! has no seat on that server, the root is in the table or in the forwarding's index, or else never will be.
 //!
 //! If that server's format has left the map, only the index or a second root can lead to the part. No seal
 //! is confirmed any more once the second root's server has such a map.
@@ -164,10 +164,10 @@ async fn ask(visits: &Visits<'_>, root: Spot, suspects: &[Suspect]) -> Result<Ve
     let witness = if is_lost { visits.own.server } else { server };
     visits.expect_unmoved(witness, &lookup.premise(&roots)).await?;
     lookup.locate(roots.iter_mut()).await?.into_values().try_for_each(Err)?;
-    let moved = absent.into_iter().zip(roots).filter(|(_, root)| root.is_guest);
-    let (moved, guests): (Vec<_>, Vec<_>) =
+    let moved = absent.into_iter().zip(roots).filter(|(_, root)| root.is_moved_part);
+    let (moved, moved_parts): (Vec<_>, Vec<_>) =
         moved.map(|(fate, it)| (fate, Wanted::from_iter([it]))).unzip();
-    for (fate, finding) in moved.into_iter().zip(lookup.find(&guests, Goal::All).await?) {
+    for (fate, finding) in moved.into_iter().zip(lookup.find(&moved_parts, Goal::All).await?) {
         let birth = finding.map(|it| it.found.first().and_then(|root| root.part.birth));
         *fate = birth
             .map_or(Fate::Unknown, |it| it.map_or(Fate::Lost, |it| Fate::Sealed(it.link.slot)));

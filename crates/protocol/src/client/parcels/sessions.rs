@@ -18,7 +18,7 @@ use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::{KnownPool, Need};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
-use crate::layout::{Layout, ServerState, Shelves, short_format};
+use crate::layout::{Forwardings, Layout, ServerState, short_format};
 use crate::map::{self, Map};
 use crate::{Connection, Fault, Instant, Runtime};
 
@@ -156,18 +156,18 @@ impl Sessions {
         Ok(None)
     }
 
-    /// The shelves of the map that a server has now, or of our own if that is newer.
-    pub async fn shelves_on(&self, conn: &Connection) -> Result<Arc<Shelves>, Fault> {
+    /// The forwardings of the map that a server has now, or of our own if that is newer.
+    pub async fn forwardings_on(&self, conn: &Connection) -> Result<Arc<Forwardings>, Fault> {
         conn.read_counters().await?;
         Ok(self
             .newer_map(conn)
             .await?
-            .map_or_else(|| self.shelves(), |it| it.shelves().clone().into()))
+            .map_or_else(|| self.forwardings(), |it| it.forwardings().clone().into()))
     }
 
     /// Fails unless a premise holds in the map that a server has now.
     pub async fn expect_unmoved(&self, server: usize, premise: &Premise) -> Result<(), Failure> {
-        let read = async |conn: &Rc<Connection>| self.shelves_on(conn).await;
+        let read = async |conn: &Rc<Connection>| self.forwardings_on(conn).await;
         premise.expect_in(&*self.on_server(server, SILENCE_MAX, read).await?)
     }
 
@@ -210,8 +210,8 @@ pub(super) fn has_caught_up(conn: &Connection) -> Result<(), Fault> {
 impl Remote for Sessions {
     type Error = Failure;
 
-    fn shelves(&self) -> Arc<Shelves> {
-        self.refiller.cache().shelves.load_full()
+    fn forwardings(&self) -> Arc<Forwardings> {
+        self.refiller.cache().forwardings.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {
@@ -263,7 +263,7 @@ impl Remote for Sessions {
         let &Denial { server, format_id, ref sources, ref premise } = denial;
         if format_id.is_none() && !self.known.has(server) {
             // Every server was asked.
-            return premise.expect_in(&self.shelves());
+            return premise.expect_in(&self.forwardings());
         }
         let caught_up = async |conn: &Rc<Connection>| has_caught_up(conn).map(|()| conn.clone());
         let conn = self.on_server(server, SILENCE_MAX, caught_up).await?;

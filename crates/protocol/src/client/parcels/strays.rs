@@ -14,7 +14,7 @@ use crate::layout::{Head, Link, Spot};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
 
-/// The parts that some whole parcels have on a server, other than their roots, and the shelves of those.
+/// The parts that some whole parcels have on a server, other than their roots, and the forwardings of those.
 pub(super) async fn find_strays(
     conn: &Connection,
     nonces: &BTreeSet<u64>,
@@ -23,9 +23,9 @@ pub(super) async fn find_strays(
     let parts = read_table(conn).await?;
     let found = parts.iter().zip(heads(conn, &parts).await?);
     let found = found.filter(|(_, head)| !head.is_root && nonces.contains(&head.nonce));
-    let (slots, shelves): (Vec<_>, _) =
+    let (slots, forwardings): (Vec<_>, _) =
         found.map(|(at, head)| (*at, head.birth.map_or(conn.server, Spot::server))).unzip();
-    Ok((placed(conn, &slots), shelves))
+    Ok((placed(conn, &slots), forwardings))
 }
 
 /// The places of the parts in some slots.

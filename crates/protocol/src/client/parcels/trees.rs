@@ -152,7 +152,7 @@ impl<'a, F: Freer> Felling<'a, F> {
         for FoundPart { link, layout, body: (address, word), part, .. } in roots {
             // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
             let mark = |from| CasOp { step: "root.mark", address, from, to: Part::abandoned(from) };
-            // The wardens may have named a guest since we read it.
+            // The wardens may have named a moved part since we read it.
             let named = (part.birth.is_some() && !part.is_named).then(|| Part::named(word));
             let marks = by_server.entry((usize::from(link.server), layout.format_id)).or_default();
             marks.extend([word].into_iter().chain(named).map(mark));
@@ -192,8 +192,8 @@ impl<'a, F: Freer> Felling<'a, F> {
             let find = async |conn: &Connection| find_strays(conn, nonces).await;
             let (strays, numbers) = self.freer.on_server(server, find).await?;
             self.freer.free_parts(strays).await?;
-            let shelves = self.lookup.shelves.clone();
-            self.freer.expect_unmoved(server, &Premise { shelves, numbers }).await
+            let forwardings = self.lookup.forwardings.clone();
+            self.freer.expect_unmoved(server, &Premise { forwardings, numbers }).await
         });
         join_all(frees).await.into_iter().collect()
     }

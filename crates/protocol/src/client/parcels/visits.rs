@@ -13,7 +13,7 @@ use super::remote::{Denial, Premise, Remote, Span};
 use super::request::Placed;
 use super::sessions::read_spans;
 use super::trees::Freer;
-use crate::layout::{Layout, ServerState, Shelves};
+use crate::layout::{Forwardings, Layout, ServerState};
 use crate::map::{self, Map};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, SERVERS_MAX, Unusable};
@@ -88,8 +88,9 @@ impl Freer for Visits<'_> {
 
     async fn expect_unmoved(&self, server: usize, premise: &Premise) -> Result<(), Failure> {
         let map = self.map_of(server).await?;
-        premise
-            .expect_in(if map.revision() > self.map.revision() { &map } else { self.map }.shelves())
+        premise.expect_in(
+            if map.revision() > self.map.revision() { &map } else { self.map }.forwardings(),
+        )
     }
 
     async fn free_parts(&self, mut parts: Vec<Placed>) -> Result<(), Failure> {
@@ -114,8 +115,8 @@ impl Freer for Visits<'_> {
 impl Remote for Visits<'_> {
     type Error = Failure;
 
-    fn shelves(&self) -> Arc<Shelves> {
-        self.map.shelves().clone().into()
+    fn forwardings(&self) -> Arc<Forwardings> {
+        self.map.forwardings().clone().into()
     }
 
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {

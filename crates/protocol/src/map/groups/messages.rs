@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Copies, GroupId, Label, Shelves};
+use crate::layout::{Copies, Forwardings, GroupId, Label};
 
 /// A client's change to its memberships. It has one of these under way at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +128,7 @@ pub struct Records {
     /// The servers that may have shares which the wardens have forgotten.
     pub unsurveyed: Vec<usize>,
     #[doc(hidden)]
-    pub shelves: Shelves,
+    pub forwardings: Forwardings,
 }
 
 /// The group has ended. Its pages are back unless a server is named here.

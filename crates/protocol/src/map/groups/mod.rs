@@ -16,5 +16,5 @@ pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The most groups that live at once.
 pub const GROUPS_MAX: usize = 1 << 17;
 
-/// The name of the wardens' own group, which holds the indexes of the shelves. Nobody joins it, and it never expires.
+/// The name of the wardens' own group, which holds the indexes of the forwardings. Nobody joins it, and it never expires.
 pub const INDEXES: &str = "keelring:indexes";

@@ -23,7 +23,7 @@ use crate::old::types::Lifetime;
 pub struct Geometry {
     /// Its pages, batch, lanes and seats.
     counts: [u32; 4],
-    /// Its segment length, parcel slots and annexes.
+    /// Its segment length, parcel slots and extensions.
     areas: [u32; 3],
     /// Its lease and quarantine.
     periods: [Duration; 2],
@@ -75,7 +75,15 @@ fn convert_groups(old: &Groups) -> impl Serialize {
     let (comebacks, forgotten_loss) = (BTreeMap::<(), ()>::new(), None::<()>);
     let emptied = BTreeMap::<(), ()>::new();
     (
-        (living, &old.names, &old.shadowed, &old.remnants, &old.bygones, clients, &old.servers),
+        (
+            living,
+            &old.names,
+            &old.shadowed,
+            &old.remnants,
+            &old.outdated_groups,
+            clients,
+            &old.servers,
+        ),
         (&old.unsurveyed, old.started_at, old.serial, old.has_forgotten, &old.unproven),
         (
             &old.inherited,

@@ -14,8 +14,8 @@ use crate::old::types::{ClientId, ServerState};
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: usize = 4096;
 
-/// How many bygone groups the map lists, so that they leave room for operators' commands.
-const BYGONES_MAX: usize = 1024;
+/// How many outdated groups the map lists, so that they leave room for operators' commands.
+const OUTDATED_GROUPS_MAX: usize = 1024;
 
 /// How many of a server number's earlier machines the map remembers.
 const EARLIER_MACHINES_MAX: usize = 16;
@@ -45,7 +45,7 @@ impl State {
             if self.groups.lapses() > lapses {
                 self.map.revision.0 += 1;
             }
-            self.list_bygones();
+            self.list_outdated_groups();
             return Ok(());
         } else if let Command::Ran { server, run, after } = command {
             if after.is_some() && ![after, Some(run)].contains(&self.run(server)) {
@@ -94,18 +94,20 @@ impl State {
             }
         }
         self.map = next;
-        self.list_bygones();
+        self.list_outdated_groups();
         Ok(())
     }
 
-    /// Gives the map the bygone groups, if they fit. No close is confirmed that needs one which the map lacks.
-    fn list_bygones(&mut self) {
-        let bygones = self.groups.bygones();
-        if *bygones != self.map.bygones && bygones.len() <= BYGONES_MAX {
-            let before = std::mem::replace(&mut self.map.bygones, bygones.clone());
+    /// Gives the map the outdated groups, if they fit. No close is confirmed that needs one which the map lacks.
+    fn list_outdated_groups(&mut self) {
+        let outdated_groups = self.groups.outdated_groups();
+        if *outdated_groups != self.map.outdated_groups
+            && outdated_groups.len() <= OUTDATED_GROUPS_MAX
+        {
+            let before = std::mem::replace(&mut self.map.outdated_groups, outdated_groups.clone());
             match self.map.expect_room() {
                 Ok(()) => self.map.revision.0 = self.map.revision.0.saturating_add(1),
-                Err(_) => self.map.bygones = before,
+                Err(_) => self.map.outdated_groups = before,
             }
         }
     }
@@ -121,7 +123,7 @@ impl Map {
         let now = self.revision;
         match *command {
             Command::Adopt { ref found, era } => self.adopt(found, era),
-            Command::Annex { ref founded } => {
+            Command::Extension { ref founded } => {
                 for (&server, Entry { address, format, .. }) in &founded.servers {
                     if self.expect_vacant(server, address).is_ok() {
                         self.reserved.remove(&server);
@@ -185,10 +187,11 @@ impl Map {
                 }
             }
             Command::Silent { ref servers } => self.silent.clone_from(servers),
-            Command::Shelve { ref changes } => {
-                for (number, shelf) in changes {
-                    self.shelves.remove(number);
-                    self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
+            Command::Forward { ref changes } => {
+                for (number, forwarding) in changes {
+                    self.forwardings.remove(number);
+                    self.forwardings
+                        .extend(forwarding.clone().map(|forwarding| (*number, forwarding)));
                 }
             }
             Command::Groups(_) | Command::Ran { .. } => {}

@@ -1,6 +1,6 @@
 //! The bytes of one copy of the map: an index, and the sections that the index describes.
 //!
-//! The first section has the limits, the second the evictions, the third the shelves, and each further one 32 servers.
+//! The first section has the limits, the second the evictions, the third the forwardings, and each further one 32 servers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -62,13 +62,14 @@ impl Map {
     /// `None` unless these are the sections of a map that has this index.
     pub fn decode(index: &Index, sections: &[&[u8]]) -> Option<Map> {
         let is_whole = sections.iter().enumerate().all(|(at, bytes)| index.describes(at, bytes));
-        let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
+        let ([rules, evictions, forwardings, blocks @ ..], true) = (sections, is_whole) else {
             return None;
         };
         let ((pool_id, key_reload, reserved, limits, teams), rest) =
             postcard::take_from_bytes(rules).ok()?;
         let base = if rest.is_empty() { None } else { Some(decode(rest)?) };
-        let ((shelves, silent, bygones), rest) = postcard::take_from_bytes(shelves).ok()?;
+        let ((forwardings, silent, outdated_groups), rest) =
+            postcard::take_from_bytes(forwardings).ok()?;
         let superseded = if rest.is_empty() { Vec::new() } else { decode(rest)? };
         let mut servers = BTreeMap::new();
         for block in blocks {
@@ -86,9 +87,9 @@ impl Map {
             limits,
             teams,
             evictions,
-            shelves,
+            forwardings,
             silent,
-            bygones,
+            outdated_groups,
             key_reload,
             base,
             superseded,

@@ -8,7 +8,7 @@ use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
 use super::view::Map;
-use crate::old::types::{Geometry, Lifetime, NodeStart, Shelf};
+use crate::old::types::{Forwarding, Geometry, Lifetime, NodeStart};
 
 /// A command, with a random number by which a repeat of it is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub enum Command {
     /// revision jumps past all that wardens before this `era` can have given out.
     Adopt { found: Map, era: u32 },
     /// Adds the servers of a pool that was founded while the wardens were away.
-    Annex { founded: Map },
+    Extension { founded: Map },
     /// Sets or unsets a limit.
     Limit { pattern: String, limit: Option<Limit> },
     /// Forbids a client to take a seat.
@@ -65,8 +65,8 @@ pub enum Command {
     TeamLimit { pattern: String, pages: Option<u64> },
     /// Records how many pages some teams have.
     TeamUse { counts: Vec<(String, u64)> },
-    /// Replaces or drops the shelves of some servers' numbers.
-    Shelve { changes: Vec<(usize, Option<Shelf>)> },
+    /// Replaces or drops the forwardings of some servers' numbers.
+    Forward { changes: Vec<(usize, Option<Forwarding>)> },
     /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
     Ran { server: usize, run: u64, after: Option<u64>, start: NodeStart },
     /// Names the servers whose copies of pairs are replaced. No other stays covered.

@@ -8,15 +8,15 @@ use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
 use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
 use super::teams::Teams;
 use crate::old::types::SERVERS_MAX;
-use crate::old::types::{Bygones, MAP_LEN_MAX, ServerState, Shelves};
+use crate::old::types::{Forwardings, MAP_LEN_MAX, OutdatedGroups, ServerState};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
 /// evictions, and the servers' earlier formats.
 const ROOM: usize =
     MAP_LEN_MAX - 1024 - 8 * EVICTIONS_MAX - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
 
-/// The most bytes that a shelf takes in a copy, apart from its doubts.
-const SHELF_LEN: usize = 104;
+/// The most bytes that a forwarding takes in a copy, apart from its doubts.
+const FORWARDING_LEN: usize = 104;
 
 /// So many low bits of a revision count the commands since the last adoption.
 pub const COMMAND_BITS: u32 = 32;
@@ -36,10 +36,10 @@ pub struct Map {
     pub limits: Limits,
     pub teams: Teams,
     pub evictions: Evictions,
-    pub shelves: Shelves,
+    pub forwardings: Forwardings,
     /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
     pub silent: BTreeSet<usize>,
-    pub bygones: Bygones,
+    pub outdated_groups: OutdatedGroups,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub key_reload: Revision,
     /// If the map is [provisional](super::adoption), the last revision that was not.
@@ -199,8 +199,12 @@ impl Map {
         let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
         (servers.chain(reserved).chain(limits).sum::<usize>()
-            + self.shelves.values().map(|it| SHELF_LEN + 8 * it.doubted.len()).sum::<usize>()
-            + 8 * self.bygones.len()
+            + self
+                .forwardings
+                .values()
+                .map(|it| FORWARDING_LEN + 8 * it.doubted.len())
+                .sum::<usize>()
+            + 8 * self.outdated_groups.len()
             + 2 * self.silent.len()
             + super::RegionRun::LEN * self.superseded.len()
             <= ROOM)

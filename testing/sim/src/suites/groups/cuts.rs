@@ -139,7 +139,7 @@ play!("groups/drain-after-a-split", "3 servers, steady: a join 60s; a seal 0; a 
     a alone 1h; a cut 1,2 1h; leader cut 0 50s; wait 50s; a crash; drain 0; [wait 0s|remove 0]; wait 40s; b read 0");
 
 // A repair discards a root that has moved. Its first server lacks it too, which proves no free of the silent twin.
-play!("groups/discarded-guest", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
+play!("groups/discarded-moved-part", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
     [wait 0s|drain 2; remove 2]; wait 20s; down 1 10s; b start; b may read; b may within 3s free; wait 12s; b read; risky");
 
 // A repair discards a copy of a root, and both its servers are lost before the leader's next check.

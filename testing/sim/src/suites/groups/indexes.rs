@@ -1,23 +1,23 @@
 //! No parcel is lost with an index, and none waits for an index's second copy.
 
-// The guest is on server 1, and its index on the three others. Server 1 may be silent when those are lost.
+// The moved part is on server 1, and its index on the three others. Server 1 may be silent when those are lost.
 play!("moves/lost-index", "5 servers, steady: a join 1h; [a seal 0|a seal 0,1|a seal 1,0]; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; [wait 0s|remove 0];
     leader killed 3s; blank 2,3,4 1s; safe; [wait 40s|down 1 60s; wait 50s; b may read 0; wait 20s]; b read 0; a tidy; a free 0; a tidy");
 
-// A dead leader has left a guest of parcel 2 there too, and that parcel is freed before the index is lost.
+// A dead leader has left a moved part of parcel 2 there too, and that parcel is freed before the index is lost.
 play!("moves/lost-index-beside-garbage", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*10; add 2,3,4; wait 20s; add 0; a seal 0;
     b grab 2*40,3*40,4*40; & at verb leader 1 0 crash 0s seal.finish then leader killed 20s; drain 0; wait 9s; await; a free 2;
     blank 2,3,4 1s; safe; wait 70s; c read 2; c read 0; a tidy");
 
-// A guest is lost with its index. The server on which that copy was first sealed still answers.
+// A moved part is lost with its index. The server on which that copy was first sealed still answers.
 play!(
-    "moves/lost-index-and-guest",
+    "moves/lost-index-and-moved-part",
     "5 servers, steady: a join 1h; a pair 0,1; a seal 1*30; drain 0; wait 9s; add 0;
     leader killed 3s; blank 2,3,4 1s; whole 60s; wait 30s; a tidy"
 );
 
 // The map goes back to one from before the move, under the same leader or the next.
-play!("moves/forgotten-index", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; drain 0; wait 9s; unshelve 0; [wait 0s|leader killed 1s];
+play!("moves/forgotten-index", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; drain 0; wait 9s; stop_forwarding 0; [wait 0s|leader killed 1s];
     wait 20s; b read 0; b read 1; whole 0s; a tidy");
 
 // Only the rebooted server has room, even for an index. When it fails again, the other racks' pairs are still found.
@@ -48,7 +48,7 @@ play!("moves/change-during-a-commit", "5 servers, steady: a join 1h; a pair 0*9,
 // The map goes back, and a silent server puts the rebuild off. The moved parcel must not pass for gone meanwhile.
 play!(
     "moves/rebuild-waits",
-    "4 servers, steady: a join 1h; a seal 0; drain 3,0; wait 9s; down 3 30s; wait 3s; unshelve 0;
+    "4 servers, steady: a join 1h; a seal 0; drain 3,0; wait 9s; down 3 30s; wait 3s; stop_forwarding 0;
     wait 5s; b may within 3s read 0; wait 40s; b read 0; a free 0; a tidy"
 );
 
@@ -66,8 +66,8 @@ play!("moves/lost-index-in-a-full-pool", "3 servers, steady: a join 1h; a pair 0
     b grab $F; wipe 0; whole 60s; wait 3s; abandon 0; [wait 0s|leader killed 1s|wait 20s; leader killed 1s]; wait 30s;
     c start; c join 1h; c list; c read 0; c insists within 5s free 0; c read 0; b exit; whole 60s; c list");
 
-// The same where a guest has outlived its index. That must not pass for gone.
-play!("moves/guest-outlives-its-index-in-a-full-pool", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; a exit;
+// The same where a moved part has outlived its index. That must not pass for gone.
+play!("moves/moved-part-outlives-its-index-in-a-full-pool", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; a exit;
     b grab 1*33; abandon 2; abandon 3; abandon 4; safe; wait 30s; c start; c may within 2s read 0; b exit; wait 20s; c read 0");
 
 // One pair's last copy is on a slow server. The other pair does not wait for that.

@@ -46,7 +46,7 @@ play!("moves/lost-servers", "5 servers: a join 1h; a pair 0,1; a pair 1,0; a pai
 
 // The wardens' copies are lost in their turn, and so are their indexes.
 play!(
-    "moves/lost-guests",
+    "moves/lost-moved-parts",
     "4 servers: a join 1h; a pair 0,1; drain 0,1; wait 20s; add 0,1; a exit; 4 times wipe % then whole 60s then wait 20s; b start; b join 1h; b tidy"
 );
 
@@ -122,12 +122,12 @@ play!("moves/leader-fails-in-a-repair", "3 servers, steady: a join 1h; a pair 0,
 play!("moves/leader-is-overtaken", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; a seal 0; leader cut 0 1s; drain 0;
     & at point [#40] [300ms|6s] then leader deposed 0s then wait 6s; wait 3s; b read 0; a free; b read 2; await; remove 0; wait 20s; a tidy");
 
-// A deposed leader finds its successor's guest before any index has that, and sleeps before it frees anything.
+// A deposed leader finds its successor's moved part before any index has that, and sleeps before it frees anything.
 play!("moves/deposed-sweeper", "3 servers, steady: let N [#4]; a join 1h; a pair 1,2; a seal 2*30; a seal 0; leader cut 0 1h; wait 2s; drain 0;
     & at verb leader 1 0 pause 2.4s free.claim; leader deposed 0s; wait 1ms; at verb leader 1 0 pause 2.4s settings.commit; down 2 600ms; wait 8s; await; a tidy");
 
-// A guest's server is lost while no other has room. The place where that part was first sealed proves nothing.
-play!("moves/lost-guest-without-room", "3 servers: a join 1h; a pair 0*9,1*9; drain 0; wait 20s; add 0; a:other join 1h; a:other seal 0*56;
+// A moved part's server is lost while no other has room. The place where that part was first sealed proves nothing.
+play!("moves/lost-moved-part-without-room", "3 servers: a join 1h; a pair 0*9,1*9; drain 0; wait 20s; add 0; a:other join 1h; a:other seal 0*56;
     abandon 2; wait 10s; a:other free; whole 60s");
 
 // The wardens lose their disks during a move, or after it.
@@ -270,7 +270,7 @@ play!(
     4 times a:other% join 1h then a:other% seal 0; leader far 200ms for 400s; drain 0; wait 400s; remove 0 from 1ms"
 );
 
-// The host with the most free pages has no seat for a porter. Clients have all of theirs, and another warden has the wardens'.
+// The host with the most free pages has no seat for a copier. Clients have all of theirs, and another warden has the wardens'.
 scene!("moves/host-without-a-seat", 0..2, |seed, traced| {
     let text = "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
         b alone 1h; c alone 1h; d alone 1h";
@@ -324,6 +324,6 @@ play!(
 play!("moves/free-waits-for-the-source", "2 servers, steady: a join 1h; a seal 0; leader far 100ms; drain 0; moved; wait 400ms; a cannot within 900ms free;
     wait 9s; a insists free; b read");
 
-// The only server that a lister can reach has the guest, and has missed its index.
+// The only server that a lister can reach has the moved part, and has missed its index.
 play!("moves/lister-misses-the-index", "3 servers, steady: a join 1h; a seal 0; a:other join 1h; a:other seal 2*30; b join 1h; b cut 0,2 60s; a exit; leader far 20ms;
     drain 0; moved; leader cut 1 40s; freeze 1 5s; wait 1s; abandon 0; off 0; safe; wait 9s; b may within 5s list; wait 60s; b list");

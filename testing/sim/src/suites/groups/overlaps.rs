@@ -14,7 +14,7 @@ play!(
     a far 250ms for 20s; a may seal; wait 20s; b may read; a tidy; remove 0; a list"
 );
 
-// The host of a guest never hears of its index, and the server that has heard is removed.
+// The host of a moved part never hears of its index, and the server that has heard is removed.
 play!("moves/host-misses-the-index", "2 servers, steady: a join 1h; a seal 0; a exit; leader far 20ms; drain 0; moved; leader cut 1 40s; freeze 1 15s;
     wait 3s; remove 0; off 0; wait 15s; b start; b join 1h; b may within 2s list; wait 30s; b list");
 
@@ -47,7 +47,7 @@ scene!("moves/format-in-a-survey", 97..120, |seed, traced| {
 play!("moves/lost-number-in-another-rack", "3 servers, steady: rack 0,2 west; rack 1 east; wait 1s; a join 1h; a pair 0,1; risky; abandon 1; add 1 to west;
     [wipe 0|down 0 40s; wait 20s; a cannot list; wait 25s]; a list");
 
-// The pool is founded anew, without its wardens' disks. A member of the old pool's job closes that while a new job runs.
+// The pool is made anew, without its wardens' disks. A member of the old pool's job closes that while a new job runs.
 play!("groups/close-from-an-earlier-pool", "steady, [1 server: let S 0|2 servers: let S 0,1]; 9 times a:other visit 1s; a join 1h; wardens restored 5s;
     blank $S 100ms; wipe $S; wait 25s; b start; b join 1h; [wait 0s|b seal 0]; a may close; c start; c join 1h; b seal 0; c list");
 
@@ -70,7 +70,7 @@ scene!("groups/old-disks-and-no-share", 0..72, |seed, traced| {
 });
 
 // A group whose close has failed comes back beside its successor. That one's close must not hide it.
-scene!("groups/join-beside-a-bygone", 0..2, |seed, traced| {
+scene!("groups/join-beside-a-outdated", 0..2, |seed, traced| {
     let text = "3 servers, steady: a join 1h; a seal 1; down 1 20s; a cannot close; a exit; b join 1h; b seal 0; wait 4s;
         wardens restored 1s; wait 20s; b close; c start";
     perform(text.into(), seed, traced, false, async |stage| rejoin(stage).await)

@@ -10,7 +10,7 @@ const LOSS: &str = "down 0 40s; whole 30s; a insists within 60s free 0; risky; w
 play!("groups/stray-beside-a-lost-index", "3 servers, steady: a join 1h; a pair 0,1; a pair 0,1; down 0 40s; whole 30s; a insists free 0; risky; wait 3s;
     leader killed 3s; blank [1|2] 1s; wait 60s; b read 0");
 
-// The stray is where it was sealed, or is a guest itself. The leader never reaches it, so the freer has to.
+// The stray is where it was sealed, or is a moved part itself. The leader never reaches it, so the freer has to.
 play!("groups/free-needs-the-stray", "4 servers, steady: a join 1h; a pair 0,1; [let S 0|let S 2; drain 3,0; wait 9s; add 3]; b read 0; leader cut $S 90s; down $S 40s; whole 30s; wait 3s;
     a cannot free 0; b read 0; wait 30s; a insists free 0; sealed 0; b read 0; wait 60s");
 

@@ -1,4 +1,4 @@
-//! Pages for the bodies of annexed parts. They count as grabbed, and are sealed or taken back like a part's others.
+//! Pages for the bodies of extended parts. They count as grabbed, and are sealed or taken back like a part's others.
 
 use std::time::Duration;
 

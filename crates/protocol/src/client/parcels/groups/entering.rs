@@ -35,8 +35,8 @@ impl Groups {
         (server, copies): (usize, Copies),
         until: Instant,
     ) -> Result<Share, Failure> {
-        let shelves = self.sessions.shelves();
-        if shelves.get(&server).is_some_and(|it| it.doubted.contains(&(member.id, copies)))
+        let forwardings = self.sessions.forwardings();
+        if forwardings.get(&server).is_some_and(|it| it.doubted.contains(&(member.id, copies)))
             && !planted!("seal-among-doubted-roots")
         {
             return Err(ParcelError::PartlyLost { server }.into());

@@ -1,6 +1,6 @@
 //! Listing and closing a group. The wardens say where it has shares, so no other server is asked.
 //!
-//! A list reads each share's roots, and keeps those that lie where the wardens' shelves say. A root that moved
+//! A list reads each share's roots, and keeps those that lie where the wardens' forwardings say. A root that moved
 //! meanwhile could be missed at both places, so the list counts only if no server shows another index afterwards.
 
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
 use crate::council::within;
-use crate::layout::{Copies, GroupId, GroupState, Link, Shelves, SlotState, Spot};
+use crate::layout::{Copies, Forwardings, GroupId, GroupState, Link, SlotState, Spot};
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Order, Reply, Request};
 use crate::{Connection, Fault, Instant, ServerSet, planted};
@@ -47,12 +47,12 @@ pub struct Listing {
 /// The roots of one share.
 #[derive(Default)]
 struct Roots {
-    /// Each has the number of its shelf, and its place if it is a guest.
+    /// Each has the number of its forwarding, and its place if it is a moved part.
     found: Vec<(ListedParcel, u16, Option<Link>)>,
     loss: Option<ParcelError>,
 }
 
-fn have_same_indexes(one: &Shelves, other: &Shelves) -> bool {
+fn have_same_indexes(one: &Forwardings, other: &Forwardings) -> bool {
     one.values().flat_map(|it| &it.index).eq(other.values().flat_map(|it| &it.index))
 }
 
@@ -63,16 +63,17 @@ fn unreachable(servers: Vec<usize>) -> Failure {
 impl Groups {
     pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
         let mut lookup = Lookup::new(&*self.sessions, ServerSet::default());
-        let (mut record, shelves) = self.record(member, until).await?;
+        let (mut record, forwardings) = self.record(member, until).await?;
         // Every server that still has a share may have missed a move.
-        if !planted!("list-trusts-its-own-shelves") {
-            lookup.shelves = shelves.into();
+        if !planted!("list-trusts-its-own-forwardings") {
+            lookup.forwardings = forwardings.into();
         }
 
         self.sessions.expect_no_dispute()?;
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
-        let mut indexes = lookup.shelves.values().map(|it| &it.index).filter(|it| !it.is_empty());
+        let mut indexes =
+            lookup.forwardings.values().map(|it| &it.index).filter(|it| !it.is_empty());
         if indexes.all(|copies| copies.iter().any(|it| answers(it.root.server()))) {
             lookup.silent = skipped;
         }
@@ -110,7 +111,10 @@ impl Groups {
                 if conn.layout.format_id != share.format_id {
                     return Err(Fault::Unreachable("it has another format".into()));
                 }
-                Ok((list_roots(conn, group, share).await?, self.sessions.shelves_on(conn).await?))
+                Ok((
+                    list_roots(conn, group, share).await?,
+                    self.sessions.forwardings_on(conn).await?,
+                ))
             };
             (share.server, self.sessions.on_server(share.server, SILENCE_MAX, list).await)
         };
@@ -130,7 +134,7 @@ impl Groups {
             let Some((server, outcome)) = next else { break };
             match outcome {
                 Ok((roots, now))
-                    if have_same_indexes(&lookup.shelves, &now)
+                    if have_same_indexes(&lookup.forwardings, &now)
                         || planted!("list-passes-a-move") =>
                 {
                     lists.push(roots);
@@ -168,14 +172,14 @@ impl Groups {
         &self,
         member: &Member,
         until: Instant,
-    ) -> Result<(GroupRecord, Shelves), Failure> {
-        let Records { mut groups, unsurveyed, shelves } =
+    ) -> Result<(GroupRecord, Forwardings), Failure> {
+        let Records { mut groups, unsurveyed, forwardings } =
             self.ask(&Request::Describe(Some(member.id)), until).await?;
         if !unsurveyed.is_empty() && !planted!("list-before-the-survey") {
             return Err(unreachable(unsurveyed));
         }
         let first = || member.shares.borrow().keys().copied().chain(self.sessions.pool()).next();
-        Ok((groups.pop().ok_or_else(|| member.ended(first().unwrap_or(0)))?, shelves))
+        Ok((groups.pop().ok_or_else(|| member.ended(first().unwrap_or(0)))?, forwardings))
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {
@@ -206,23 +210,24 @@ impl Groups {
     }
 }
 
-/// Leaves out the roots that a move has or may have replaced, and the guests that no index has.
+/// Leaves out the roots that a move has or may have replaced, and the moved parts that no index has.
 async fn in_place(
     lookup: &Lookup<'_, Sessions>,
     group: GroupId,
     roots: Vec<(ListedParcel, u16, Option<Link>)>,
 ) -> Result<Vec<ListedParcel>, Failure> {
-    let mut copies = Vec::from_iter(roots.iter().map(|(parcel, shelf, _)| {
+    let mut copies = Vec::from_iter(roots.iter().map(|(parcel, forwarding, _)| {
         let both = Sought::roots(&parcel.reference);
-        if both[0].name.shelf == *shelf { both[0] } else { both[both.len() - 1] }
+        if both[0].name.forwarding == *forwarding { both[0] } else { both[both.len() - 1] }
     }));
     lookup.locate(copies.iter_mut()).await?.into_values().try_for_each(Err)?;
-    let kept = roots.into_iter().zip(copies).filter(|((parcel, shelf, guest), copy)| {
+    let kept = roots.into_iter().zip(copies).filter(|((parcel, forwarding, moved_part), copy)| {
         let copies = parcel.reference.twin.map_or(Copies::One, |_| Copies::Two);
-        let shelf = lookup.shelves.get(&usize::from(*shelf)).filter(|_| guest.is_none());
-        let is_doubted = shelf.is_some_and(|it| it.doubted.contains(&(group, copies)))
+        let forwarding =
+            lookup.forwardings.get(&usize::from(*forwarding)).filter(|_| moved_part.is_none());
+        let is_doubted = forwarding.is_some_and(|it| it.doubted.contains(&(group, copies)))
             && !planted!("doubted-root-is-listed");
-        copy.is_guest.then_some(copy.link) == *guest && !is_doubted
+        copy.is_moved_part.then_some(copy.link) == *moved_part && !is_doubted
             || planted!("list-shows-a-stray")
     });
     Ok(kept.map(|((parcel, ..), _)| parcel).collect())
@@ -253,11 +258,12 @@ async fn list_roots(
                 !it.is_abandoned || it.pair.is_none() && planted!("gone-parcel-is-listed")
             }) && let Some(reference) = ParcelRef::of_root(&part, here)
             {
-                let (shelf, guest) = (part.head().name(here).shelf, part.birth.map(|_| link));
+                let (forwarding, moved_part) =
+                    (part.head().name(here).forwarding, part.birth.map(|_| link));
                 parcels.push((
                     ListedParcel { key: part.key.unwrap_or_default(), reference },
-                    shelf,
-                    guest,
+                    forwarding,
+                    moved_part,
                 ));
             }
         }

@@ -52,7 +52,7 @@ impl Servers {
 impl Remote for Servers {
     type Error = Failure;
 
-    fn shelves(&self) -> Arc<Shelves> {
+    fn forwardings(&self) -> Arc<Forwardings> {
         Arc::default()
     }
 
@@ -199,7 +199,7 @@ fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
 }
 
 #[test]
-fn an_open_annexed_parcel_is_gone_although_its_body_stays_and_its_stamp_has_come_round() {
+fn an_open_extended_parcel_is_gone_although_its_body_stays_and_its_stamp_has_come_round() {
     let (servers, root) =
         (Servers::default(), Link { server: 0, slot: layout().all_slots(), stamp: 0 });
     let seal = |page, nonce| {

@@ -77,7 +77,7 @@ impl Groups {
 
     /// Parts that leave a draining server keep the time that they have left, in whichever share they arrive.
     pub fn carry_keep_times(&mut self, map: &Map) {
-        if !map.shelves().values().any(|it| it.is_moving) {
+        if !map.forwardings().values().any(|it| it.is_moving) {
             return;
         }
         for Group { shares, spared, .. } in self.living.values_mut() {

@@ -195,10 +195,10 @@ impl Groups {
         // A group whose label was spoiled may be this one's namesake.
         let nameless = self.named("");
         let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
-        // The joiner may be looking for the parcels of a bygone group.
-        let bygone = self.shadowed_as(&label.name);
+        // The joiner may be looking for the parcels of an outdated group.
+        let outdated = self.shadowed_as(&label.name);
         let lost_on =
-            lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
+            lost_on.or(outdated.flat_map(|it| self.living[&it].shares.keys()).next().copied());
         let forgotten = self.forgotten_loss.as_ref().filter(|it| !it.1.contains(&label.name));
         let lost_on = lost_on.or(forgotten.map(|it| it.0));
         let (members, shares, exposure) = Default::default();
@@ -231,7 +231,7 @@ impl Groups {
         for (server, place) in group.shares {
             self.servers.entry(server).or_default().ended.insert(id, place);
         }
-        self.bygones.entry(id).and_modify(|has_ended| *has_ended = true);
+        self.outdated_groups.entry(id).and_modify(|has_ended| *has_ended = true);
         self.remnants.entry(id).or_insert(group.label);
         self.forget([id]);
     }

@@ -25,7 +25,7 @@ pub use names::Closing;
 pub use recovery::Trust;
 pub use recovery::{Found, Survey};
 
-use crate::old::types::{Bygones, GroupId, Label};
+use crate::old::types::{GroupId, Label, OutdatedGroups};
 
 /// The longest time for which a group can be kept after its last member has stopped.
 pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -33,7 +33,7 @@ pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The most groups that live at once.
 pub const GROUPS_MAX: usize = 1 << 17;
 
-/// The name of the wardens' own group, which holds the indexes of the shelves. Nobody joins it, and it never expires.
+/// The name of the wardens' own group, which holds the indexes of the forwardings. Nobody joins it, and it never expires.
 pub const INDEXES: &str = "keelring:indexes";
 
 /// Milliseconds on the wardens' clock, which runs only while they can see who is present.
@@ -52,7 +52,7 @@ pub struct Groups {
     shadowed: BTreeSet<GroupId>,
     /// The groups that have ended, and still have a share.
     remnants: BTreeMap<GroupId, Label>,
-    bygones: Bygones,
+    outdated_groups: OutdatedGroups,
     clients: BTreeMap<u64, Client>,
     pub servers: BTreeMap<usize, Places>,
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.

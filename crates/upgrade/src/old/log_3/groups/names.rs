@@ -1,13 +1,13 @@
 //! Which group a name leads to, and what a close does to that.
 //!
 //! Only wardens that have forgotten something find two living groups of one name. The later-born has the name.
-//! A close makes every earlier namesake *bygone*, whether that lives or has ended and left a share. No join
-//! leads to a bygone group again. The map lists those, so that the servers remind wardens which forget.
+//! A close makes every earlier namesake *outdated*, whether that lives or has ended and left a share. No join
+//! leads to an outdated group again. The map lists those, so that the servers remind wardens which forget.
 
 use serde::{Deserialize, Serialize};
 
 use super::{GROUPS_MAX, Groups, INDEXES};
-use crate::old::types::{Bygones, GroupId, Label};
+use crate::old::types::{GroupId, Label, OutdatedGroups};
 
 /// A close. It describes its group, because the wardens may have forgotten that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl Groups {
     pub fn name(&mut self, id: GroupId) {
         let Label { name, born, .. } = &self.living[&id].label;
         let is_latest = self.named(name).is_none_or(|rival| self.living[&rival].label.born < *born);
-        if is_latest && !self.bygones.contains_key(&id) {
+        if is_latest && !self.outdated_groups.contains_key(&id) {
             self.shadowed.remove(&id);
             self.shadowed.extend(self.names.insert(name.clone(), id));
         } else {
@@ -53,7 +53,7 @@ impl Groups {
         self.shadowed.iter().copied().filter(move |it| self.living[it].label.name == name)
     }
 
-    /// The other groups that a close must make bygone.
+    /// The other groups that a close must make outdated.
     pub fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
         if ["", INDEXES].contains(&name.as_str()) {
             return Vec::new();
@@ -70,7 +70,7 @@ impl Groups {
 
     pub fn close(&mut self, closing: &Closing) {
         for id in self.outdated_by(closing) {
-            self.make_bygone(id, self.get(id).is_none());
+            self.make_outdated(id, self.get(id).is_none());
         }
         if let Some((_, closed)) = self.forgotten_loss.as_mut().filter(|it| it.1.len() < GROUPS_MAX)
         {
@@ -80,8 +80,8 @@ impl Groups {
     }
 
     /// Unless it has ended, the group keeps its members and its parcels.
-    pub fn make_bygone(&mut self, id: GroupId, has_ended: bool) {
-        *self.bygones.entry(id).or_default() |= has_ended;
+    pub fn make_outdated(&mut self, id: GroupId, has_ended: bool) {
+        *self.outdated_groups.entry(id).or_default() |= has_ended;
         if has_ended {
             self.end(id);
         } else if let Some(name) = self.get(id).map(|it| it.label.name.clone()) {
@@ -90,8 +90,8 @@ impl Groups {
         }
     }
 
-    pub fn bygones(&self) -> &Bygones {
-        &self.bygones
+    pub fn outdated_groups(&self) -> &OutdatedGroups {
+        &self.outdated_groups
     }
 
     /// Drops what is kept about these groups, if they have ended and no server can have a share of them.
@@ -100,7 +100,7 @@ impl Groups {
             if self.get(id).is_none() && self.remains_of(id).next().is_none() {
                 self.remnants.remove(&id);
                 if self.unsurveyed.is_empty() {
-                    self.bygones.remove(&id);
+                    self.outdated_groups.remove(&id);
                 }
             }
         }

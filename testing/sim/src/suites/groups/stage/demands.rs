@@ -110,7 +110,7 @@ impl Stage {
                 let until = world.now() + ms(30_000);
                 while world.now() < until
                     && !wardens::map(world)
-                        .shelves()
+                        .forwardings()
                         .values()
                         .any(|it| verb == "moving" || !it.index.is_empty())
                 {
@@ -289,13 +289,13 @@ impl Stage {
             self.play(&steps.replace("z ", &format!("z:{name} "))).await;
         }
         // No join leads to a namesake whose close was never confirmed, and was then forgotten. An operator ends it.
-        let is_bygone = |(&id, run): (&_, &Run)| {
+        let is_outdated = |(&id, run): (&_, &Run)| {
             let has_shares = |it: &Group| !it.shares.is_empty();
             let lives = world.council.state.borrow().groups().get(id).is_some_and(has_shares);
             (lives && run.may_be_forgotten && run.closed_at == Time::MAX).then_some(id)
         };
-        let bygone = Vec::from_iter(self.oracle().runs.iter().filter_map(is_bygone));
-        for group in bygone {
+        let outdated = Vec::from_iter(self.oracle().runs.iter().filter_map(is_outdated));
+        for group in outdated {
             self.end_group(group).await;
         }
         self.expect_back(world.now() + LEASE + RECLAIM, ms(0)).await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_control::state::State;
 use keelring_protocol::admin::{self, Format, Operator};
-use keelring_protocol::layout::{Copies, GroupId, Shelf, Slot, SlotState};
+use keelring_protocol::layout::{Copies, Forwarding, GroupId, Slot, SlotState};
 use keelring_protocol::map::Command;
 
 use super::runner::Runner;
@@ -342,17 +342,18 @@ impl Stage {
                 until_done(pool, async move |it: &Operator| it.remove(server, false).await).await;
                 world.is_removed.set(true);
             }
-            "unshelve" | "doubt" | "overlook" => {
-                let old = wardens::map(world).shelves().get(&server).cloned().unwrap_or_default();
+            "stop_forwarding" | "doubt" | "overlook" => {
+                let old =
+                    wardens::map(world).forwardings().get(&server).cloned().unwrap_or_default();
                 let doubted = [(self.oracle().named["job"], Copies::Two)].into();
-                let shelf = match verb {
+                let forwarding = match verb {
                     // Format 11 has lost an index of strays.
-                    "doubt" => Some(Shelf { doubted, ..old }),
+                    "doubt" => Some(Forwarding { doubted, ..old }),
                     // Frees pass over the strays, as those of format 11 did.
-                    "overlook" => Some(Shelf { stray_kinds: [].into(), ..old }),
+                    "overlook" => Some(Forwarding { stray_kinds: [].into(), ..old }),
                     _ => None,
                 };
-                let command = Command::Shelve { changes: vec![(server, shelf)] };
+                let command = Command::Forward { changes: vec![(server, forwarding)] };
                 let commit = async move |it: &Operator| it.commit(command).await;
                 operator::start(pool, commit).outcome().await.expect("the wardens answer");
             }

@@ -1,4 +1,4 @@
-//! A *porter* is a seat that the leader holds as any client would, to seal guests and indexes, and to free garbage.
+//! A *copier* is a seat that the leader holds as any client would, to seal moved parts and indexes, and to free garbage.
 //! It has a session of its own, whose keep-alive stops its late WRITEs. A crash leaves that seat to a reclaimer.
 
 use std::ops::Range;
@@ -19,24 +19,24 @@ use keelring_protocol::lease::Seat;
 use keelring_protocol::ring::WantedSlots;
 use keelring_protocol::{Connection, Fault, HeldPage, Instant, Unusable, planted};
 
-/// Every porter has this id.
+/// Every copier has this id.
 const ID: ClientId = ClientId::MOVER;
 
-/// How long a porter waits before it repeats a step that has lost a race.
+/// How long a copier waits before it repeats a step that has lost a race.
 const RETRY: Duration = Duration::from_millis(5);
 
 /// A copy's steps grow while they take less than this, and otherwise shrink. A renewal may wait behind one.
 const STEP_TIME: Duration = Duration::from_millis(50);
 
-/// For so long at a time a porter keeps a seat that the wardens' other jobs may be waiting for.
+/// For so long at a time a copier keeps a seat that the wardens' other jobs may be waiting for.
 const TURN: Duration = Duration::from_secs(1);
 
 /// A copy ends with the first whole part after so long. A lossy link breaks its sessions every few seconds, and each
 /// break loses all that is not sealed.
 const FILL_TIME: Duration = Duration::from_secs(2);
 
-/// Whether a porter's seat can still commit anything.
-pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
+/// Whether a copier's seat can still commit anything.
+pub(super) async fn has_copier(conn: &Connection) -> Result<bool, Fault> {
     let words = conn.read_lease_words(steps::ORPHANS).await?;
     let mut seats = conn.read_holders(steps::ORPHANS, words.len()).await?.into_iter().zip(words);
     Ok(seats.any(|(holder, word)| {
@@ -44,7 +44,7 @@ pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
     }))
 }
 
-pub(super) struct Porter {
+pub(super) struct Copier {
     conn: Connection,
     seat: Seat,
     /// How many pages the next step of a copy has.
@@ -56,12 +56,12 @@ pub(super) struct Porter {
     turn_ends_at: Instant,
 }
 
-impl Porter {
+impl Copier {
     /// Does some work on the server of `beside`. After a fault, the seat is left to a reclaimer.
     pub async fn on<T>(
         leader: &Leader,
         beside: &Connection,
-        work: impl AsyncFnOnce(&mut Porter) -> Result<T, Fault>,
+        work: impl AsyncFnOnce(&mut Copier) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         let (around, map) = (&leader.around, leader.map());
         let node = (around.dial)(
@@ -89,18 +89,18 @@ impl Porter {
         let wait =
             with_drift(VALIDITY_WINDOW + TICK).saturating_sub(conn.session.server_hello().uptime);
         seat.renew_until(&conn, conn.opened_at + wait).await?;
-        // All that we have found was found while we led, so no later leader's guest passes for garbage.
+        // All that we have found was found while we led, so no later leader's moved part passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
         let (backlog, turn_ends_at) = (Duration::ZERO, conn.now() + TURN);
-        let mut porter =
-            Porter { conn, seat, stride: 4, backlog, may_take_from_a_drain: false, turn_ends_at };
+        let mut copier =
+            Copier { conn, seat, stride: 4, backlog, may_take_from_a_drain: false, turn_ends_at };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
-            _ => Ok(work(&mut porter).await?),
+            _ => Ok(work(&mut copier).await?),
         };
-        porter.commit_takes().await?;
-        porter.seat.release(&porter.conn).await.and(outcome)
+        copier.commit_takes().await?;
+        copier.seat.release(&copier.conn).await.and(outcome)
     }
 
     /// Keeps the seat during work that does not concern it.
@@ -110,7 +110,7 @@ impl Porter {
 
     /// Whether it is time to leave the seat for a moment, so that the pages of ended groups come back in time.
     pub async fn must_give_way(&mut self) -> Result<bool, Fault> {
-        if self.conn.now() < self.turn_ends_at || planted!("porter-keeps-the-only-seat") {
+        if self.conn.now() < self.turn_ends_at || planted!("copier-keeps-the-only-seat") {
             return Ok(false);
         }
         self.turn_ends_at = self.conn.now() + TURN;
@@ -133,12 +133,12 @@ impl Porter {
             && room(&self.conn) > 0
             && misses < 8
         {
-            let Porter { conn, seat, .. } = self;
+            let Copier { conn, seat, .. } = self;
             let before = seat.arrived.len();
             let takes = (wanted - before)
                 .div_ceil(conn.layout.geometry.batch as usize)
                 .min(conn.depth() as usize)
-                .min(if planted!("porter-takes-all-at-once") { usize::MAX } else { MOVES_MAX });
+                .min(if planted!("copier-takes-all-at-once") { usize::MAX } else { MOVES_MAX });
             let visit = seat.visit(conn, WantedSlots { takes, ..WantedSlots::default() }).await?;
             seat.settle(conn, visit).await?;
             seat.finish(conn).await?;
@@ -149,7 +149,7 @@ impl Porter {
     }
 
     async fn commit_takes(&mut self) -> Result<(), Fault> {
-        let Porter { conn, seat, .. } = self;
+        let Copier { conn, seat, .. } = self;
         while seat.has_open_takes() {
             let visit = seat.visit(conn, WantedSlots::default()).await?;
             seat.settle(conn, visit).await?;
@@ -166,13 +166,13 @@ impl Porter {
         ends: &[usize],
         source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
     ) -> Result<Option<Vec<HeldPage>>, Fault> {
-        let (Porter { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
+        let (Copier { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
         let (mut count, until) = (ends.last().copied().unwrap_or(0), conn.now() + FILL_TIME);
         while done < count {
             let range = done..count.min(done + *stride);
             // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
             let (read, renews) =
-                (source(range.clone()), !planted!("porter-writes-without-a-lease"));
+                (source(range.clone()), !planted!("copier-writes-without-a-lease"));
             let bytes = if renews {
                 seat.keep_during(conn, async { Ok(read.await) }).await?
             } else {
@@ -209,24 +209,24 @@ impl Porter {
         mut pages: &[HeldPage],
     ) -> Result<Vec<Spot>, Fault> {
         // A part need not have a page.
-        if !self.is_welcome() && !planted!("porter-seals-on-a-closed-server") {
+        if !self.is_welcome() && !planted!("copier-seals-on-a-closed-server") {
             return Ok(Vec::new());
         }
-        if self.conn.layout.geometry.annexes > 0 {
+        if self.conn.layout.geometry.extensions > 0 {
             self.stock(parts.len()).await?;
         }
-        let (Porter { conn, seat, .. }, mut spots) = (self, Vec::new());
+        let (Copier { conn, seat, .. }, mut spots) = (self, Vec::new());
         let mut until = conn.now() + PAUSE;
         while spots.len() < parts.len() && conn.now() < until {
             let rest = &parts[spots.len()..];
             let count = rest.len().min(parts_per_commit(conn));
-            let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Annexes };
+            let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Extensions };
             let Ok(claims) = moves::claim_for_parts(seat, conn, share, count, reach).await? else {
                 break;
             };
             let held = Vec::from_iter(claims.iter().zip(rest).map(|(at, part)| {
                 let own = pages.split_off(..part.pages.len()).expect("each part has its pages");
-                let body = seat.arrived.pop_if(|_| conn.layout.is_annexed(at.slot));
+                let body = seat.arrived.pop_if(|_| conn.layout.is_extended(at.slot));
                 [own, body.as_slice()].concat()
             }));
             let claimed =
@@ -284,7 +284,7 @@ impl Porter {
 
     /// Frees parts, and says whether none is left but the damaged, which only a repair can free. Gives those too.
     pub async fn free(&mut self, parts: &[Spot]) -> Result<(bool, Vec<(Spot, Name)>), Fault> {
-        let (Porter { conn, seat, .. }, mut are_gone, mut damaged) = (self, true, Vec::new());
+        let (Copier { conn, seat, .. }, mut are_gone, mut damaged) = (self, true, Vec::new());
         for parts in parts.chunks(parts_per_commit(conn)) {
             let slots = Vec::from_iter(parts.iter().copied().map(slot_of));
             for (&spot, outcome) in parts.iter().zip(moves::free(seat, conn, &slots).await?) {

@@ -15,23 +15,23 @@ use serde::{Deserialize, Serialize};
 use super::{ByteReader, Copies, GroupId, Name, Spot, checksum};
 
 const ENTRY_LEN: usize = 12 + Spot::LEN;
-const ENTRIES_MAX: usize = (Shelf::BUCKET_LEN - 8) / ENTRY_LEN;
+const ENTRIES_MAX: usize = (Forwarding::BUCKET_LEN - 8) / ENTRY_LEN;
 
 /// With so many entries on average, about one bucket in a million overflows.
 const ENTRIES_USUAL: usize = 48;
 
-/// The shelves from which parts have moved, by their servers' numbers.
-pub type Shelves = BTreeMap<usize, Shelf>;
+/// The forwardings from which parts have moved, by their servers' numbers.
+pub type Forwardings = BTreeMap<usize, Forwarding>;
 
-/// Where each part of a shelf is that has moved.
+/// Where each part of a forwarding is that has moved.
 pub type Index = BTreeMap<Name, Spot>;
 
-/// The guests that others have replaced, and that may not have been freed yet.
+/// The moved parts that others have replaced, and that may not have been freed yet.
 pub type Strays = BTreeMap<Name, Vec<Spot>>;
 
 /// What the map says of the parts that were first sealed under one server's number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shelf {
+pub struct Forwarding {
     /// The parcels that have the bytes of its index. Without any, no part has moved. If the index lies in
     /// only one rack, older ones follow, the latest first. They lead to the parts in the other racks.
     pub index: Vec<IndexCopy>,
@@ -57,7 +57,7 @@ pub struct IndexCopy {
     pub nonce: u64,
 }
 
-impl Shelf {
+impl Forwarding {
     /// The bytes of a bucket.
     pub const BUCKET_LEN: usize = 2048;
 
@@ -72,9 +72,9 @@ impl Shelf {
     }
 
     /// What must stay in the map when the index goes.
-    pub fn without_index(&self) -> Option<Shelf> {
+    pub fn without_index(&self) -> Option<Forwarding> {
         (!self.doubted.is_empty())
-            .then(|| Shelf { doubted: self.doubted.clone(), ..Shelf::default() })
+            .then(|| Forwarding { doubted: self.doubted.clone(), ..Forwarding::default() })
     }
 
     #[doc(hidden)]
@@ -97,7 +97,7 @@ impl Shelf {
         'larger: loop {
             let mut buckets = vec![vec![0; 8]; count];
             for (name, spot) in entries.clone() {
-                let bucket = &mut buckets[Shelf::bucket_of(*name, count as u32)];
+                let bucket = &mut buckets[Forwarding::bucket_of(*name, count as u32)];
                 if usize::from(bucket[4]) == ENTRIES_MAX {
                     count += count.div_ceil(8);
                     continue 'larger;
@@ -107,7 +107,7 @@ impl Shelf {
                 spot.encode(bucket);
             }
             for (number, bucket) in (0..).zip(&mut buckets) {
-                bucket.resize(Shelf::BUCKET_LEN, 0);
+                bucket.resize(Forwarding::BUCKET_LEN, 0);
                 let sum = checksum([nonce, number], &bucket[4..]);
                 bucket[..4].copy_from_slice(&sum.to_le_bytes());
             }
@@ -115,9 +115,9 @@ impl Shelf {
         }
     }
 
-    /// The entries in one bucket of this shelf, or `None` if that is damaged.
+    /// The entries in one bucket of this forwarding, or `None` if that is damaged.
     pub fn decode(
-        shelf: u16,
+        forwarding: u16,
         nonce: u64,
         number: usize,
         bucket: &[u8],
@@ -126,7 +126,7 @@ impl Shelf {
         reader.u32().filter(|&sum| sum == checksum([nonce, number as u64], reader.0))?;
         let count = reader.u32()?;
         let entry = |_| {
-            let name = Name { shelf, nonce: reader.u64()?, piece: reader.u32()? };
+            let name = Name { forwarding, nonce: reader.u64()?, piece: reader.u32()? };
             Some((name, Spot::decode(&mut reader)?))
         };
         (0..count).map(entry).collect()
@@ -150,17 +150,17 @@ mod tests {
 
     #[test]
     fn each_name_is_in_its_own_bucket_and_damage_is_noticed() {
-        let name = |at: u32| Name { shelf: 3, nonce: u64::from(at % 7) << 40, piece: at };
+        let name = |at: u32| Name { forwarding: 3, nonce: u64::from(at % 7) << 40, piece: at };
         let index = Index::from_iter((0..5000).map(|at| (name(at), Spot::on(9, 1).at(at))));
-        let mut bytes = Shelf::encode(&index, &Strays::new(), 8);
-        let buckets = Vec::from_iter(bytes.chunks(Shelf::BUCKET_LEN));
+        let mut bytes = Forwarding::encode(&index, &Strays::new(), 8);
+        let buckets = Vec::from_iter(bytes.chunks(Forwarding::BUCKET_LEN));
         assert!(bytes.len() < 64 * index.len());
         for (&name, &spot) in &index {
-            let at = Shelf::bucket_of(name, buckets.len() as u32);
-            assert!(Shelf::decode(3, 8, at, buckets[at]).unwrap().contains(&(name, spot)));
+            let at = Forwarding::bucket_of(name, buckets.len() as u32);
+            assert!(Forwarding::decode(3, 8, at, buckets[at]).unwrap().contains(&(name, spot)));
         }
-        assert_eq!(Shelf::decode(3, 9, 0, buckets[0]), None);
+        assert_eq!(Forwarding::decode(3, 9, 0, buckets[0]), None);
         bytes[100] ^= 1;
-        assert_eq!(Shelf::decode(3, 8, 0, &bytes[..Shelf::BUCKET_LEN]), None);
+        assert_eq!(Forwarding::decode(3, 8, 0, &bytes[..Forwarding::BUCKET_LEN]), None);
     }
 }

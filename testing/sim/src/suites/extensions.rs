@@ -20,10 +20,10 @@ use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
-/// The steps that differ for an annexed part.
+/// The steps that differ for an extended part.
 const STEPS: [&str; 8] = [
-    "annex.open",
-    "annex.close",
+    "extension.open",
+    "extension.close",
     "seal.claim",
     "seal.commit",
     "seal.finish",
@@ -32,11 +32,11 @@ const STEPS: [&str; 8] = [
     "take.finish",
 ];
 
-const ANNEXES: u32 = 3;
+const EXTENSIONS: u32 = 3;
 
-fn with_annexes(mut scenario: Scenario, direct_slots: u32) -> Scenario {
-    scenario.geometry.parcel_slots = direct_slots + 2 * ANNEXES;
-    scenario.geometry.annexes = ANNEXES;
+fn with_extensions(mut scenario: Scenario, direct_slots: u32) -> Scenario {
+    scenario.geometry.parcel_slots = direct_slots + 2 * EXTENSIONS;
+    scenario.geometry.extensions = EXTENSIONS;
     scenario
 }
 
@@ -51,9 +51,9 @@ fn extent(world: &World) -> Extent {
     Extent(world.node.word(Layout::EXTENT))
 }
 
-/// Leaves what sealers leave who each die when they have opened an annex. Further parts then go to the last annex.
+/// Leaves what sealers leave who each die when they have opened an extension. Further parts then go to the last extension.
 fn open_all(world: &World) {
-    world.node.set_word(Layout::EXTENT, extent(world).becoming(ANNEXES, ANNEXES).0);
+    world.node.set_word(Layout::EXTENT, extent(world).becoming(EXTENSIONS, EXTENSIONS).0);
 }
 
 /// Begins a run with so many members of one group.
@@ -76,7 +76,7 @@ pub(super) async fn members(pool: &[Rc<World>], count: usize) -> Vec<(Shipper, J
 
 static HANDOVERS: CrashPoints = CrashPoints::new(run_crash_point);
 scene!(
-    "handovers/annexes",
+    "handovers/extensions",
     0..4_000,
     |seed, traced| HANDOVERS.run(seed, traced),
     reaches["BodyAwaited"]
@@ -84,7 +84,7 @@ scene!(
 
 /// The script of all handovers, with one fault between two verbs.
 fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced: bool) -> Outcome {
-    let scenario = with_annexes(Scenario { keep_alive, ..Scenario::calm(1, 14, 2, 1, 8) }, 1);
+    let scenario = with_extensions(Scenario { keep_alive, ..Scenario::calm(1, 14, 2, 1, 8) }, 1);
     World::run_pool(vec![scenario; 2], traced, async move |pool| {
         pool.iter().for_each(widen);
         pool.iter().for_each(lifecycle::supervise);
@@ -98,7 +98,7 @@ fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced:
     })
 }
 
-scene!("parcels/annexes", 0..150, |seed, traced| storm(seed, traced, false), reaches ["BodyAwaited", "parcel_spanned_servers"]);
+scene!("parcels/extensions", 0..150, |seed, traced| storm(seed, traced, false), reaches ["BodyAwaited", "parcel_spanned_servers"]);
 // An upgraded server has its areas in another order.
 scene!("parcels/upgraded-layout", 0..40, |seed, traced| storm(seed, traced, true));
 
@@ -106,7 +106,8 @@ scene!("parcels/upgraded-layout", 0..40, |seed, traced| storm(seed, traced, true
 fn storm(seed: u64, traced: bool, is_upgraded: bool) -> Outcome {
     let rng = Rng::new(seed);
     let scenarios = parcels::scenarios(seed, &rng, &[1, 1, 2, 3]).into_iter();
-    let mut scenarios = Vec::from_iter(scenarios.map(|it| with_annexes(it, rng.pick(&[1, 2, 4]))));
+    let mut scenarios =
+        Vec::from_iter(scenarios.map(|it| with_extensions(it, rng.pick(&[1, 2, 4]))));
     scenarios
         .iter_mut()
         .filter(|_| is_upgraded)
@@ -117,12 +118,13 @@ fn storm(seed: u64, traced: bool, is_upgraded: bool) -> Outcome {
     })
 }
 
-scene!("parcels/closing-annexes", 0..24, closing, reaches ["AnnexClosed", "AnnexClosedOnSealer"]);
+scene!("parcels/closing-extensions", 0..24, closing, reaches ["ExtensionClosed", "ExtensionClosedOnSealer"]);
 
-/// Lists close annexes under sealers, and both are paused at their worst moments. The audit finds a part that no
-/// list would. The middle annex is one that an upgrade has left out, and its bytes must stay as they are.
+/// Lists close extensions under sealers, and both are paused at their worst moments. The audit finds a part that no
+/// list would. The middle extension is one that an upgrade has left out, and its bytes must stay as they are.
 fn closing(seed: u64, traced: bool) -> Outcome {
-    let scenario = with_annexes(Scenario { disorder: 30, ..Scenario::calm(seed, 24, 4, 1, 8) }, 1);
+    let scenario =
+        with_extensions(Scenario { disorder: 30, ..Scenario::calm(seed, 24, 4, 1, 8) }, 1);
     World::run_pool(vec![scenario], traced, async move |pool| {
         let (world, node, end) = (&pool[0], &pool[0].node, ms(20_000));
         let host = node.layout.host(1);
@@ -146,7 +148,12 @@ fn closing(seed: u64, traced: bool) -> Outcome {
         }
         while world.now() < end {
             open_all(world);
-            let step = world.rng.pick(&["annex.close", "annex.close", "seal.claim", "seal.commit"]);
+            let step = world.rng.pick(&[
+                "extension.close",
+                "extension.close",
+                "seal.claim",
+                "seal.commit",
+            ]);
             let kind = world.rng.pick(&[Kind::Pause, Kind::CutRequests]);
             let pause = Injection { kind, span: world.rng.up_to(ms(700)) };
             world.failpoints.arm(Failpoint::at_step(step, 0, pause));
@@ -154,17 +161,17 @@ fn closing(seed: u64, traced: bool) -> Outcome {
         }
         lifecycle::conclude_pool(pool).await;
         if old_part.into_iter().any(|address| node.word(address) != !address) {
-            world.fail("corrupt", "an annex has overwritten an old part".into());
+            world.fail("corrupt", "an extension has overwritten an old part".into());
         }
     })
 }
 
 scene!("parcels/slow-closer", 0..2, slow_closer);
 
-/// A list finds the last annex empty, and its CAS for the first step, or for the second, is late.
+/// A list finds the last extension empty, and its CAS for the first step, or for the second, is late.
 /// Meanwhile a part goes there, and the extent comes back to the same bounds.
 fn slow_closer(seed: u64, traced: bool) -> Outcome {
-    let scenario = with_annexes(Scenario::calm(seed, 24, 4, 1, 8), 1);
+    let scenario = with_extensions(Scenario::calm(seed, 24, 4, 1, 8), 1);
     World::run_pool(vec![scenario], traced, async move |pool| {
         let (world, is_second_step) = (&pool[0], seed % 2 == 1);
         for (number, (shipper, group)) in members(pool, 2).await.into_iter().enumerate() {
@@ -186,7 +193,7 @@ fn slow_closer(seed: u64, traced: bool) -> Outcome {
                 }
                 if is_closer {
                     let pause = Injection { kind: Kind::CutRequests, span: ms(500) };
-                    world.failpoints.arm(Failpoint::at_step("annex.close", 0, pause));
+                    world.failpoints.arm(Failpoint::at_step("extension.close", 0, pause));
                     shipper.list(&group).await;
                 }
             });
@@ -196,11 +203,11 @@ fn slow_closer(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-scene!("parcels/growing-table", 0..2, growing, reaches ["TableFull", "AnnexClosed"]);
+scene!("parcels/growing-table", 0..2, growing, reaches ["TableFull", "ExtensionClosed"]);
 
-/// Every slot of every annex can be filled. Once the parcels are freed, two lists close all annexes but one.
+/// Every slot of every extension can be filled. Once the parcels are freed, two lists close all extensions but one.
 fn growing(seed: u64, traced: bool) -> Outcome {
-    let scenario = with_annexes(Scenario::calm(seed, 512, 16, 1, 8), 2);
+    let scenario = with_extensions(Scenario::calm(seed, 512, 16, 1, 8), 2);
     World::run_pool(vec![scenario], traced, async move |pool| {
         let (world, (shipper, group)) = (&pool[0], members(pool, 1).await.remove(0));
         while shipper.seal(&group, 0).await.is_ok() {}
@@ -213,7 +220,7 @@ fn growing(seed: u64, traced: bool) -> Outcome {
         shipper.list(&group).await;
         shipper.list(&group).await;
         if extent(world).used(&world.node.layout) != 1 {
-            world.fail("leaked", "an empty table has kept its annexes".into());
+            world.fail("leaked", "an empty table has kept its extensions".into());
         }
         drop(group);
         lifecycle::conclude_pool(pool).await;
@@ -224,7 +231,7 @@ scene!("parcels/last-page", 0..2, last_page, reaches["BodyAwaited"]);
 
 /// A server's last page can be sealed, although that leaves none for a body.
 fn last_page(seed: u64, traced: bool) -> Outcome {
-    let scenario = with_annexes(Scenario::calm(seed, 12 + seed as u32 % 2, 1, 1, 8), 4);
+    let scenario = with_extensions(Scenario::calm(seed, 12 + seed as u32 % 2, 1, 1, 8), 4);
     World::run_pool(vec![scenario], traced, async move |pool| {
         let (world, (shipper, group)) = (&pool[0], members(pool, 1).await.remove(0));
         while lifecycle::snapshot(world).is_some_and(|it| it.sealed < it.geometry.pages.into()) {
@@ -239,6 +246,6 @@ fn last_page(seed: u64, traced: bool) -> Outcome {
 
 #[test]
 fn the_tests_strike_every_place_of_the_handovers() {
-    let seeds = crate::Scene::named("handovers/annexes").unwrap().seeds;
+    let seeds = crate::Scene::named("handovers/extensions").unwrap().seeds;
     assert!(seeds.end >= HANDOVERS.count(), "the script has {} seeds", HANDOVERS.count());
 }

@@ -1,4 +1,4 @@
-//! Sealing guests, and checking that they may replace what they were copied for.
+//! Sealing moved parts, and checking that they may replace what they were copied for.
 
 mod sources;
 
@@ -10,8 +10,8 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
+use super::copier::Copier;
 use super::jobs::{Job, Jobs, Kind, Load};
-use super::porter::Porter;
 use super::sight::{PARTS_AT_ONCE, fetch, room};
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
@@ -22,25 +22,25 @@ use sources::Source;
 /// For how long a round copies.
 const ROUND: Duration = Duration::from_secs(5);
 
-/// The pause in which another job can take the seat that a porter has left.
+/// The pause in which another job can take the seat that a copier has left.
 const GIVE_WAY: Duration = Duration::from_millis(50);
 
 /// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
 const RATE: f64 = 1e9;
 
-/// How many servers get guests at once, and about how many pages each gets in one go.
-const PORTERS: usize = 4;
+/// How many servers get moved parts at once, and about how many pages each gets in one go.
+const COPIERS: usize = 4;
 const LOAD: usize = 4096;
 
 /// A part that has been sealed for a job.
-pub(super) struct Guest {
+pub(super) struct MovedPart {
     pub kind: Kind,
     pub job: Job,
     pub spot: Spot,
     is_abandoned: bool,
 }
 
-/// Guests of one kind that are ready to be sealed, and all their pages.
+/// Moved parts of one kind that are ready to be sealed, and all their pages.
 #[derive(Default)]
 struct Filled {
     jobs: Vec<Job>,
@@ -50,7 +50,7 @@ struct Filled {
 
 type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
 
-/// A server that may get guests in this round.
+/// A server that may get moved parts in this round.
 struct Host<'a> {
     server: usize,
     /// The servers from which it takes nothing.
@@ -63,13 +63,13 @@ struct Host<'a> {
     time_left: Duration,
 }
 
-/// What the porters of one round share.
+/// What the copiers of one round share.
 struct Copying<'a> {
     jobs: RefCell<&'a mut Jobs>,
-    guests: RefCell<Vec<Guest>>,
+    moved_parts: RefCell<Vec<MovedPart>>,
     /// So many pages of each server are left for the indexes.
     reserve: usize,
-    /// When the first load was taken that gave a guest. So hosts that are slow to refuse use up only their own time.
+    /// When the first load was taken that gave a moved part. So hosts that are slow to refuse use up only their own time.
     began: Cell<Option<Instant>>,
     /// When the rate allows the next page to be read.
     next_at: Cell<Instant>,
@@ -79,13 +79,13 @@ struct Copying<'a> {
 
 impl Mover<'_> {
     /// Step 1 of a round.
-    pub(super) async fn copy(&mut self, jobs: &mut Jobs) -> Vec<Guest> {
+    pub(super) async fn copy(&mut self, jobs: &mut Jobs) -> Vec<MovedPart> {
         let entries = jobs.names().count() + self.indexes.entries();
-        let reserve =
-            64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
-        let ((guests, began, has_offered), next_at) =
+        let reserve = 64 * entries / PAGE_SIZE
+            + BTreeSet::from_iter(jobs.names().map(|it| it.forwarding)).len();
+        let ((moved_parts, began, has_offered), next_at) =
             (Default::default(), self.leader.now().into());
-        let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
+        let all = Copying { jobs: jobs.into(), moved_parts, reserve, began, next_at, has_offered };
         let mut hosts = self.sight.hosts();
         hosts.retain(|at| room(&self.sight.conns[at]) > reserve);
         let sources =
@@ -95,19 +95,20 @@ impl Mover<'_> {
         loop {
             let chosen = all.jobs.borrow_mut().keep_together(&self.sight, &self.indexes, &untried);
             let (slow, prompt): (Vec<_>, _) = hosts.iter().partition(|&&at| self.sight.is_slow(at));
-            // No guest counts until the round ends. So slow servers take part only if the others have no work that is as urgent.
+            // No moved part counts until the round ends. So slow servers take part only if the others have no work that is as urgent.
             for (hosts, shunned) in [(&prompt, &slow_sources[..]), (&prompt, &[]), (&slow, &[])]
                 .into_iter()
                 .skip(slow_sources.is_empty().into())
             {
                 let has_repairs = all.jobs.borrow().has_repairs();
-                if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
+                if all.moved_parts.borrow().iter().all(|it| has_repairs && it.kind.replaces_source)
+                {
                     all.began.set(None);
                     self.copy_among(hosts, shunned, &all).await;
                 }
             }
-            if chosen.is_empty() || !all.guests.borrow().is_empty() {
-                return all.guests.into_inner();
+            if chosen.is_empty() || !all.moved_parts.borrow().is_empty() {
+                return all.moved_parts.into_inner();
             }
             untried.retain(|at| !chosen.contains(at));
         }
@@ -124,9 +125,9 @@ impl Mover<'_> {
         let mut hosts = Vec::from_iter(servers.iter().copied().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
-            let porters = stream::iter(std::mem::take(&mut hosts))
+            let copiers = stream::iter(std::mem::take(&mut hosts))
                 .map(async |mut host| (self.copy_to(&mut host, all).await, host));
-            for (outcome, host) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
+            for (outcome, host) in copiers.buffer_unordered(COPIERS).collect::<Vec<_>>().await {
                 if outcome.is_ok() {
                     hosts.push(host);
                     continue;
@@ -163,16 +164,16 @@ impl Mover<'_> {
             return Ok(());
         }
         // This share tells later leaders to sweep the server, even if they have lost their disks.
-        if !planted!("guests-leave-no-trace") {
+        if !planted!("moved-parts-leave-no-trace") {
             self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
-        let mut turn = async |porter: &mut Porter| {
-            while !host.load.is_empty() && !porter.must_give_way().await? {
+        let mut turn = async |copier: &mut Copier| {
+            while !host.load.is_empty() && !copier.must_give_way().await? {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
-                let shares = porter.during(self.shares(&load, server)).await??;
-                let refused = self.carry(porter, &shares, &mut load, all).await?;
-                self.sight.note_backlog(server, std::mem::take(&mut porter.backlog));
-                if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
+                let shares = copier.during(self.shares(&load, server)).await??;
+                let refused = self.carry(copier, &shares, &mut load, all).await?;
+                self.sight.note_backlog(server, std::mem::take(&mut copier.backlog));
+                if !all.moved_parts.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }
                 host.refused.extend(refused);
@@ -184,7 +185,7 @@ impl Mover<'_> {
             }
             Ok(host.load.is_empty())
         };
-        while !Porter::on(leader, &self.sight.conns[&server], &mut turn).await? {
+        while !Copier::on(leader, &self.sight.conns[&server], &mut turn).await? {
             leader.around.runtime.sleep_until(leader.now() + GIVE_WAY).await;
         }
         Ok(())
@@ -199,10 +200,10 @@ impl Mover<'_> {
         Ok(try_join_all(shares).await?.into_iter().flatten().collect())
     }
 
-    /// Seals guests, and leaves in the `load` the jobs that are still to be done. Gives the groups that were refused.
+    /// Seals moved parts, and leaves in the `load` the jobs that are still to be done. Gives the groups that were refused.
     async fn carry(
         &self,
-        porter: &mut Porter,
+        copier: &mut Copier,
         shares: &Shares,
         load: &mut Load,
         all: &Copying<'_>,
@@ -212,21 +213,21 @@ impl Mover<'_> {
         let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
         let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
         let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
-        let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
+        let found = copier.during(fetch(from, &wanted)).await?.unwrap_or_default();
         let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
-        let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
+        let most = copier.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
         let (mut copies, mut ends, mut count) = (Vec::new(), Vec::new(), 0);
         for ((kind, job), part) in jobs.into_iter().zip(found) {
-            let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
+            let make = if kind.replaces_source { Part::as_moved_part } else { Part::as_twin };
             let Some(part) = part else { continue };
-            let Some(guest) = make(&part, job.source, part.pages.clone()) else { continue };
+            let Some(moved_part) = make(&part, job.source, part.pages.clone()) else { continue };
             if count + part.pages.len() > most {
                 load.push((kind, job));
                 continue;
             }
             count += part.pages.len();
             ends.push(count);
-            copies.push(((kind, job), guest, Source::new(kind, job.source, part)));
+            copies.push(((kind, job), moved_part, Source::new(kind, job.source, part)));
         }
         let sources = Vec::from_iter(copies.iter().flat_map(|(.., source)| source.pages()));
         let source = async |pages: std::ops::Range<usize>| {
@@ -237,25 +238,26 @@ impl Mover<'_> {
             self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
             self.read_sources(&sources[pages]).await
         };
-        let Some(filled) = porter.fill(&ends, source).await? else { return Ok(refused) };
+        let Some(filled) = copier.fill(&ends, source).await? else { return Ok(refused) };
         let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
         load.extend(unfilled.map(|(job, ..)| job));
         let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
-        for ((kind, job), mut guest, source) in copies {
-            let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get());
+        for ((kind, job), mut moved_part, source) in copies {
+            let own =
+                filled.split_off(..moved_part.pages.len()).filter(|_| !source.has_failed.get());
             let Some((own, share)) = own.zip(share(kind)) else { continue };
-            guest.pages = own.iter().map(|page| page.index()).collect();
+            moved_part.pages = own.iter().map(|page| page.index()).collect();
             let Filled { jobs, parts, held } = sound.entry((kind, share)).or_default();
             jobs.push(job);
-            parts.push(guest);
+            parts.push(moved_part);
             held.extend_from_slice(own);
         }
         for ((kind, share), Filled { mut jobs, parts, held }) in sound {
-            let spots = porter.seal(share, &parts, &held).await?;
+            let spots = copier.seal(share, &parts, &held).await?;
             refused.extend(spots.is_empty().then_some(kind.group));
             load.extend(jobs.drain(spots.len()..).map(|job| (kind, job)));
             let sealed = jobs.into_iter().zip(spots).zip(parts);
-            all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
+            all.moved_parts.borrow_mut().extend(sealed.map(|((job, spot), part)| MovedPart {
                 kind,
                 job,
                 spot,
@@ -265,14 +267,18 @@ impl Mover<'_> {
         Ok(refused)
     }
 
-    /// Step 3. Says of each guest whether it is still there, and its source is unchanged on a server that was `told`
+    /// Step 3. Says of each moved part whether it is still there, and its source is unchanged on a server that was `told`
     /// of the hold. That also proves that the pages had the sealed bytes when they were read.
-    pub(super) async fn check(&self, guests: &[Guest], told: &BTreeSet<usize>) -> Vec<bool> {
-        let loads = guests.chunk_by(|one, other| {
+    pub(super) async fn check(
+        &self,
+        moved_parts: &[MovedPart],
+        told: &BTreeSet<usize>,
+    ) -> Vec<bool> {
+        let loads = moved_parts.chunk_by(|one, other| {
             (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
         });
-        let check = async |load: &[Guest]| {
-            let read = async |place: fn(&Guest) -> Spot| {
+        let check = async |load: &[MovedPart]| {
+            let read = async |place: fn(&MovedPart) -> Spot| {
                 let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
                 fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
                     .await
@@ -288,7 +294,7 @@ impl Mover<'_> {
         };
         stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
             .map(check)
-            .buffered(PORTERS)
+            .buffered(COPIERS)
             .concat()
             .await
     }

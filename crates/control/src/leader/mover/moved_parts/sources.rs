@@ -20,7 +20,7 @@ pub(super) struct Source {
     part: Part,
     /// Its other copy, which is looked for only after damage.
     twin: OnceCell<Option<(Spot, Part)>>,
-    /// Whether it gets no guest, because of a page that has failed.
+    /// Whether it gets no moved part, because of a page that has failed.
     pub has_failed: Cell<bool>,
 }
 
@@ -65,8 +65,8 @@ impl Mover<'_> {
         Some(bytes)
     }
 
-    /// Whether a drain goes on without a sound page. The guest has the same checksums, so it fails as its source does.
-    /// But a silent twin may be sound, and is never replaced by such a guest.
+    /// Whether a drain goes on without a sound page. The moved part has the same checksums, so it fails as its source does.
+    /// But a silent twin may be sound, and is never replaced by such a moved part.
     fn takes_damage_along(&self, kind: Kind) -> bool {
         self.sight.map.server_state(kind.from) == ServerState::Draining
             && !self.sight.silent.contains(&kind.replaced)

@@ -6,11 +6,11 @@ use keelring_verbs::WorkList;
 
 use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{
-    Index, IndexCopy, Link, PAGE_SIZE, Part, Shelf, Spot, Strays, short_format,
+    Forwarding, Index, IndexCopy, Link, PAGE_SIZE, Part, Spot, Strays, short_format,
 };
 use keelring_protocol::ring::SlotRef;
 use keelring_protocol::{Connection, Fault};
-pub use naming::name_guests;
+pub use naming::name_moved_parts;
 
 /// The most parts that are read in one round trip.
 pub const PARTS_AT_ONCE: usize = 512;
@@ -70,12 +70,12 @@ pub async fn read_index(
     let Some((_, root)) = parts.first() else { return Ok(None) };
     for (_, part) in parts.iter().filter(|(_, it)| !it.pages.is_empty()) {
         let bytes = read_pages(conn, &part.pages).await?;
-        let decode = |(at, bytes)| Shelf::decode(number as u16, copy.nonce, at, bytes);
-        buckets.extend((buckets.len()..).zip(bytes.chunks(Shelf::BUCKET_LEN)).map(decode));
+        let decode = |(at, bytes)| Forwarding::decode(number as u16, copy.nonce, at, bytes);
+        buckets.extend((buckets.len()..).zip(bytes.chunks(Forwarding::BUCKET_LEN)).map(decode));
     }
-    buckets.resize(root.len as usize / Shelf::BUCKET_LEN, None);
+    buckets.resize(root.len as usize / Forwarding::BUCKET_LEN, None);
     Ok(buckets
         .into_iter()
         .collect::<Option<Vec<_>>>()
-        .map(|it| Shelf::sort(it.into_iter().flatten())))
+        .map(|it| Forwarding::sort(it.into_iter().flatten())))
 }

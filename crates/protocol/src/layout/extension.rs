@@ -1,17 +1,17 @@
-//! Annexes: the slots by which a parcel table grows.
+//! Extensions: the slots by which a parcel table grows.
 //!
-//! The table's last slots take no parts. The bodies of two of them make an *annex*: one has the words of 160
-//! further slots, and the other has a *pointer* for each. An annexed part has its body in a page of the pool.
+//! The table's last slots take no parts. The bodies of two of them make an *extension*: one has the words of 160
+//! further slots, and the other has a *pointer* for each. An extended part has its body in a page of the pool.
 //! The pointer names that page, which is sealed and freed together with the part's other pages.
 //!
 //! So a slot's word never lies in a page, and no late CAS on that word can hit a page's next holder.
 
 use std::ops::Range;
 
-use super::geometry::{ANNEX_LEN, ANNEXES_MAX};
+use super::geometry::{EXTENSION_LEN, EXTENSIONS_MAX};
 use super::{Layout, Part, Slot, SlotState};
 
-const _: () = assert!(8 * ANNEX_LEN as usize == Part::LEN);
+const _: () = assert!(8 * EXTENSION_LEN as usize == Part::LEN);
 
 /// A pointer has a page in its low bits, and the high bits of the part's nonce.
 const PAGE_MASK: u64 = (1 << 29) - 1;
@@ -21,16 +21,16 @@ const PAGE_MASK: u64 = (1 << 29) - 1;
 pub struct Extent(pub u64);
 
 impl Extent {
-    const BITS: u32 = ANNEXES_MAX.count_ones();
+    const BITS: u32 = EXTENSIONS_MAX.count_ones();
 
-    /// Parts may be sealed into so many annexes, from the first.
+    /// Parts may be sealed into so many extensions, from the first.
     pub fn open(self, layout: &Layout) -> u32 {
-        (self.0 as u32 & ANNEXES_MAX).min(self.used(layout))
+        (self.0 as u32 & EXTENSIONS_MAX).min(self.used(layout))
     }
 
-    /// No part lies beyond so many annexes.
+    /// No part lies beyond so many extensions.
     pub fn used(self, layout: &Layout) -> u32 {
-        ((self.0 >> Self::BITS) as u32 & ANNEXES_MAX).min(layout.geometry.annexes)
+        ((self.0 >> Self::BITS) as u32 & EXTENSIONS_MAX).min(layout.geometry.extensions)
     }
 
     /// The next word. It counts the changes, so that a late CAS finds no word twice.
@@ -47,44 +47,46 @@ impl Layout {
 
     /// The slots of the parcel table that take new parts into their own bodies.
     pub fn direct_slots(&self) -> Range<u32> {
-        self.slots()..self.all_slots() - 2 * self.geometry.annexes
+        self.slots()..self.all_slots() - 2 * self.geometry.extensions
     }
 
-    /// The slots of some annexes.
-    pub fn annexed_slots(&self, annexes: Range<u32>) -> Range<u32> {
-        self.all_slots() + ANNEX_LEN * annexes.start..self.all_slots() + ANNEX_LEN * annexes.end
+    /// The slots of some extensions.
+    pub fn extended_slots(&self, extensions: Range<u32>) -> Range<u32> {
+        self.all_slots() + EXTENSION_LEN * extensions.start
+            ..self.all_slots() + EXTENSION_LEN * extensions.end
     }
 
-    /// Whether this is a slot of the parcel table or of one of its annexes.
+    /// Whether this is a slot of the parcel table or of one of its extensions.
     pub fn has_part_slot(&self, slot: u32) -> bool {
-        (self.slots()..self.annexed_slots(0..self.geometry.annexes).end).contains(&slot)
+        (self.slots()..self.extended_slots(0..self.geometry.extensions).end).contains(&slot)
     }
 
-    /// Whether a slot lies in an annex.
-    pub fn is_annexed(&self, slot: u32) -> bool {
+    /// Whether a slot lies in an extension.
+    pub fn is_extended(&self, slot: u32) -> bool {
         slot >= self.all_slots()
     }
 
-    /// The slot whose body has the words of an annex, if its word says so.
-    pub fn host(&self, annex: u32) -> u32 {
-        self.direct_slots().end + annex
+    /// The slot whose body has the words of an extension, if its word says so.
+    pub fn host(&self, extension: u32) -> u32 {
+        self.direct_slots().end + extension
     }
 
-    /// The word of a host that has its annex. That reads as EMPTY, and no claim expects it. Only a format takes it away.
+    /// The word of a host that has its extension. That reads as EMPTY, and no claim expects it. Only a format takes it away.
     pub(crate) const MARK: u64 = Slot::GIVEN | 0xf8;
 
-    /// Whether a [host](Self::host) with this word has its annex. A flipped bit hides none.
+    /// Whether a [host](Self::host) with this word has its extension. A flipped bit hides none.
     pub(crate) fn is_marked(word: u64) -> bool {
-        (word ^ Layout::MARK).count_ones() <= 1 || crate::planted!("old-part-passes-for-an-annex")
+        (word ^ Layout::MARK).count_ones() <= 1
+            || crate::planted!("old-part-passes-for-an-extension")
     }
 
-    /// Marks the annexes among the `words` that a format gives all slots, and lists the addresses of the
-    /// bodies that must be zeroed for them. An upgrade may find a part where an annex would be. A sealer adds that annex later.
-    pub(crate) fn mark_annexes(&self, words: &mut [u64]) -> Vec<u64> {
+    /// Marks the extensions among the `words` that a format gives all slots, and lists the addresses of the
+    /// bodies that must be zeroed for them. An upgrade may find a part where an extension would be. A sealer adds that extension later.
+    pub(crate) fn mark_extensions(&self, words: &mut [u64]) -> Vec<u64> {
         let mut bodies = Vec::new();
-        for host in self.host(0)..self.host(self.geometry.annexes) {
+        for host in self.host(0)..self.host(self.geometry.extensions) {
             let is_empty = |slot| Slot::from_word(words[slot as usize]).state == SlotState::Empty;
-            if is_empty(host) && is_empty(host + self.geometry.annexes) {
+            if is_empty(host) && is_empty(host + self.geometry.extensions) {
                 words[host as usize] = Layout::MARK;
                 bodies.push(self.part(host));
             }
@@ -92,14 +94,14 @@ impl Layout {
         bodies
     }
 
-    pub(super) fn annexed_word(&self, slot: u32) -> u64 {
+    pub(super) fn extended_word(&self, slot: u32) -> u64 {
         self.part(self.host(0)) + 8 * u64::from(slot - self.all_slots())
     }
 
-    /// The address of a slot's pointer, if the slot is annexed. Its FILLING claimer WRITEs that with the body.
+    /// The address of a slot's pointer, if the slot is extended. Its FILLING claimer WRITEs that with the body.
     pub fn pointer(&self, slot: u32) -> Option<u64> {
-        let words_len = Part::LEN as u64 * u64::from(self.geometry.annexes);
-        self.is_annexed(slot).then(|| self.annexed_word(slot) + words_len)
+        let words_len = Part::LEN as u64 * u64::from(self.geometry.extensions);
+        self.is_extended(slot).then(|| self.extended_word(slot) + words_len)
     }
 
     /// The pointer to the body of a part with this nonce.
@@ -112,9 +114,13 @@ impl Layout {
         ((pointer & PAGE_MASK) as u32).min(self.geometry.pages - 1)
     }
 
-    /// The address of the body of any part. An annexed slot needs the word that its pointer has.
+    /// The address of the body of any part. An extended slot needs the word that its pointer has.
     pub fn part_at(&self, slot: u32, pointer: Option<u64>) -> u64 {
-        assert_eq!(pointer.is_some(), self.is_annexed(slot), "only an annexed slot has a pointer");
+        assert_eq!(
+            pointer.is_some(),
+            self.is_extended(slot),
+            "only an extended slot has a pointer"
+        );
         pointer.map_or_else(|| self.part(slot), |word| self.page(self.pointed_page(word)))
     }
 }
@@ -133,7 +139,7 @@ mod tests {
             let fixed = geometry.with_parcel_slots(geometry.parcel_slots);
             let [few, many] = [fixed, geometry].map(|it| Layout::new(it, 0));
             let places = |at: Layout| at.body(0) - at.group_word(0);
-            assert_eq!(fixed.annexes, 0);
+            assert_eq!(fixed.extensions, 0);
             assert_eq!(
                 few.part(few.all_slots()) - places(few),
                 many.part(many.all_slots()) - places(many)
@@ -145,7 +151,7 @@ mod tests {
     #[test]
     fn words_and_pointers_fill_the_bodies_of_the_last_slots_and_spare_an_old_part() {
         let layout = Layout::new(Geometry::new(2_880), 7);
-        let (slots, end) = (layout.annexed_slots(0..3), layout.all_slots());
+        let (slots, end) = (layout.extended_slots(0..3), layout.all_slots());
         assert_eq!(layout.slot(slots.start), layout.part(end - 6));
         assert_eq!(layout.pointer(slots.start), Some(layout.slot(slots.end - 1) + 8));
         assert_eq!(layout.pointer(slots.end - 1), Some(layout.part(end) - 8));
@@ -153,8 +159,9 @@ mod tests {
         let full = Slot { state: SlotState::Full, stamp: Stamp::new(9) }.word();
         let mut words = vec![0; end as usize];
         (words[end as usize - 6], words[end as usize - 1]) = (full, full);
-        assert_eq!(layout.mark_annexes(&mut words), [layout.part(end - 5)]);
-        let marks = [0, 1, 2].map(|annex| Layout::is_marked(words[layout.host(annex) as usize]));
+        assert_eq!(layout.mark_extensions(&mut words), [layout.part(end - 5)]);
+        let marks =
+            [0, 1, 2].map(|extension| Layout::is_marked(words[layout.host(extension) as usize]));
         assert_eq!(marks, [false, true, false]);
     }
 }
