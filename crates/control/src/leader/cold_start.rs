@@ -12,7 +12,7 @@
 
 use crate::state::Era;
 use crate::state::groups::Groups;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use keelring_protocol::admin::census::{is_silence, members};
 use keelring_protocol::base::timing::{PAUSE, RENEWAL};
 use keelring_protocol::council::{Deposed, Replicated};
@@ -80,37 +80,42 @@ impl Leader {
 
     pub(super) async fn try_to_resume(&self) {
         let map = self.map();
-        let servers =
-            Vec::from_iter(members(&self.operator().addresses(&map)).filter(|_| map.has_servers()));
-        let asking = servers
-            .iter()
-            .map(|(server, address)| self.question((self.around.dial)(*server, address)));
-        let reserved = Vec::from_iter(map.reserved());
-        let of_reserved = reserved
-            .iter()
-            .map(|&(server, address)| self.question((self.around.dial)(server, address)));
-        let (testimonies, of_reserved) = join(join_all(asking), join_all(of_reserved)).await;
-        let reserved_of = |kind| {
-            Vec::from_iter(
-                reserved.iter().zip(&of_reserved).filter(|it| *it.1 == kind).map(|it| it.0.0),
-            )
+        if !map.has_servers() {
+            return drop(self.obstacle.replace(Some(Map::NO_POOL.into())));
+        }
+        // A reserved node, or one that only our pool file knows, may be a member whose addition we have forgotten.
+        let reserved = map.reserved().map(|(server, address)| (server, address.into())).collect();
+        let strangers = if planted!("cold-start-ignores-the-pool-file") {
+            Vec::new()
+        } else {
+            self.strangers(&map, &[])
         };
-        let is_doubted = self.leadership.state().may_be_old();
-        let of_kind = |kind| {
-            Vec::from_iter(
-                servers.iter().zip(&testimonies).filter(|it| *it.1 == kind).map(|it| it.0.0),
-            )
+        let servers = members(&self.operator().addresses(&map)).collect();
+        let (of_members, of_reserved, of_strangers) = join3(
+            self.question_all(servers),
+            self.question_all(reserved),
+            self.question_all(strangers),
+        )
+        .await;
+        let of_kind = |kind, all: &[(usize, Testimony)]| {
+            Vec::from_iter(all.iter().filter(|it| it.1 == kind).map(|it| it.0))
         };
-        let [ahead, silent] = [Testimony::Ahead, Testimony::Silent]
-            .map(|kind| [of_kind(kind), reserved_of(kind)].concat());
+        let everybody = [&of_members[..], &of_reserved, &of_strangers].concat();
+        let [ahead, silent] =
+            [Testimony::Ahead, Testimony::Silent].map(|kind| of_kind(kind, &everybody));
         if !ahead.is_empty() {
             self.note_that_the_log_is_old().await;
         }
-        let verdict = weigh(&testimonies, reserved_of(Testimony::Silent).len(), is_doubted);
-        let wait = match verdict.filter(|_| reserved_of(Testimony::Ahead).is_empty()) {
-            _ if !map.has_servers() => {
-                return drop(self.obstacle.replace(Some(Map::NO_POOL.into())));
-            }
+        let is_doubted = self.leadership.state().may_be_old()
+            || !of_kind(Testimony::Silent, &of_strangers).is_empty();
+        let others_ahead =
+            everybody[of_members.len()..].iter().filter(|it| it.1 == Testimony::Ahead);
+        let testimonies = Vec::from_iter(of_members.iter().chain(others_ahead).map(|it| it.1));
+        let wait = match weigh(
+            &testimonies,
+            of_kind(Testimony::Silent, &of_reserved).len(),
+            is_doubted,
+        ) {
             Some(is_proven) => {
                 let era = self.era();
                 _ = self.log.decide(|state| state.resume(&era, is_proven)).await;
@@ -120,7 +125,8 @@ impl Leader {
             None if !silent.is_empty() => wait_for(
                 &silent,
                 "may know more than the restarted wardens",
-                "start their nodes on the right regions, or run `keelring recover --lost N` for each that is stopped for good",
+                "start their nodes on the right regions. If they are on those, run `keelring recover`, with `--lost N` for each \
+ that is stopped for good",
             ),
             None => Some(format!(
                 "their disks may be old, and too few servers have a mark to tell; {RECOVER}"
@@ -129,6 +135,13 @@ impl Leader {
         wait.iter()
             .for_each(|it| self.warn(None, format!("the wardens decide nothing, since {it}")));
         self.obstacle.replace(wait);
+    }
+
+    async fn question_all(&self, servers: Vec<(usize, String)>) -> Vec<(usize, Testimony)> {
+        let ask = async |(server, address): (usize, String)| {
+            (server, self.question((self.around.dial)(server, &address)).await)
+        };
+        join_all(servers.into_iter().map(ask)).await
     }
 
     async fn question(&self, node: Server) -> Testimony {

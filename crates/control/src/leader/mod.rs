@@ -201,7 +201,9 @@ impl Office for Leader {
         Box::pin(async {
             let outcome = match decode(request) {
                 Some(Request::Troubles) => return Ok(encode(&self.troubles()?)),
-                Some(Request::Recover(lost)) => return Ok(encode(&self.recover(lost).await?)),
+                Some(Request::Recover(lost, file)) => {
+                    return Ok(encode(&self.recover(lost, &file).await?));
+                }
                 Some(Request::Import(piece)) => return Ok(encode(&self.import(piece).await?)),
                 Some(Request::HasMet(server)) => return Ok(encode(&self.has_met(server).await?)),
                 Some(Request::Create(first)) if !self.map().has_servers() => {

@@ -17,6 +17,7 @@ impl Leader {
     pub(super) async fn recover(
         &self,
         lost: Vec<usize>,
+        file: &[String],
     ) -> Result<Result<Troubles, String>, Deposed> {
         let _turn = self.recoveries.take().await;
         // A rebuild flags every group, so it is the last resort.
@@ -25,8 +26,9 @@ impl Leader {
                 self.try_to_resume().await;
             }
         };
-        let ((), found) = join(resuming, self.find_the_pool()).await;
-        let (findings, is_any_ahead) = match async { self.inquire(found?, &lost).await }.await {
+        let ((), found) = join(resuming, self.find_the_pool(file)).await;
+        let (findings, is_any_ahead) = match async { self.inquire(found?, &lost, file).await }.await
+        {
             Ok(found) => found,
             Err(why) => return Ok(Err(why)),
         };
@@ -58,16 +60,21 @@ impl Leader {
     }
 
     /// Reads every member. Also says whether any is ahead.
-    async fn inquire(&self, mut found: Census, lost: &[usize]) -> Result<(Findings, bool), String> {
+    async fn inquire(
+        &self,
+        mut found: Census,
+        lost: &[usize],
+        file: &[String],
+    ) -> Result<(Findings, bool), String> {
         loop {
-            let (findings, is_any_ahead) = self.read_members(found, lost).await?;
+            let (findings, is_any_ahead) = self.read_members(found, lost, file).await?;
             // A server that has only just begun to answer may have the newest map, and that other members.
             let is_later = |it: &Map| it.revision() > findings.map.revision();
             if !findings.forgotten.iter().any(is_later) || planted!("rebuild-misses-a-late-server")
             {
                 return Ok((findings, is_any_ahead));
             }
-            found = self.find_the_pool().await?;
+            found = self.find_the_pool(file).await?;
         }
     }
 
@@ -75,6 +82,7 @@ impl Leader {
         &self,
         found: Census,
         lost: &[usize],
+        file: &[String],
     ) -> Result<(Findings, bool), String> {
         let Census { map, addresses, .. } = found;
         if let Some(server) =
@@ -102,7 +110,13 @@ impl Leader {
             || self.leadership.state().may_be_old();
         let mut forgotten = Vec::new();
         let (mut regions, mut given_up, mut silent) = (Vec::new(), Vec::new(), None);
-        for (server, outcome) in join_all(members(&addresses).map(read)).await {
+        let strangers = self.strangers(&map, file);
+        let (of_members, of_strangers) = join(
+            join_all(members(&addresses).map(read)),
+            join_all(strangers.iter().cloned().map(read)),
+        )
+        .await;
+        for (server, outcome) in of_members {
             match outcome {
                 Ok(Some(_)) if lost.contains(&server) => {
                     return Err(format!(
@@ -119,6 +133,21 @@ impl Leader {
                 _ => {}
             }
         }
+        let mut silent_stranger = None;
+        for ((server, outcome), (_, address)) in of_strangers.into_iter().zip(&strangers) {
+            match outcome {
+                Ok(Some((format, mark, Some(own)))) if !map.has_heard_of(server) => {
+                    forgotten.push(own);
+                    regions.push((server, format, mark));
+                }
+                Err(fault)
+                    if is_silence(&fault) && !planted!("silent-added-server-is-forgotten") =>
+                {
+                    silent_stranger = Some((server, address, fault))
+                }
+                _ => {}
+            }
+        }
         given_up.extend(lost.iter().filter(|&&it| map.reserved_for(it).is_some()));
         let is_any_ahead = is_behind || !forgotten.is_empty();
         // A current log needs no word of a server that it leaves as it is.
@@ -131,43 +160,47 @@ impl Leader {
                 addresses[server]
             ));
         }
-        if is_any_ahead || !self.is_current() {
-            self.expect_no_forgotten_server(&map).await?;
+        if let Some((server, address, fault)) = silent_stranger
+            && (is_any_ahead || !self.is_current())
+        {
+            return Err(format!(
+                "server {server} ({address}) of a pool file may know more than the others, but {fault}. Start its node, \
+or stop it for good, take it out of this pool file and the wardens', and restart them"
+            ));
         }
         Ok((Findings { map, regions, forgotten, lost: given_up }, is_any_ahead))
     }
 
-    /// Fails if our pool file has a silent server that the map lacks. Its addition may have been forgotten.
-    async fn expect_no_forgotten_server(&self, map: &Map) -> Result<(), String> {
-        for (server, address) in members(&self.around.file) {
-            let machine = self.around.added.get(&server).map(|it| it.machine);
-            if map.is_stranger(server, machine.filter(|&it| it != 0))
-                && let Err(fault) = (self.around.dial)(server, &address).open().await
-                && is_silence(&fault)
-                && !planted!("silent-added-server-is-forgotten")
-            {
-                return Err(format!(
-                    "server {server} ({address}) of the leader's pool file may know more than the others, but {fault}. \
-                     Start its node, or stop it for good, take it out of the wardens' pool files and restart them"
-                ));
-            }
-        }
-        Ok(())
+    /// The servers of our pool file, and of an operator's `file`, that a map has never had. Their additions may be forgotten.
+    pub(super) fn strangers(&self, map: &Map, file: &[String]) -> Vec<(usize, String)> {
+        let machine =
+            |server| self.around.added.get(&server).map(|it| it.machine).filter(|&it| it != 0);
+        let ours = members(&self.around.file)
+            .filter(|(server, _)| map.is_stranger(*server, machine(*server)));
+        let theirs = members(file).filter(|(server, _)| !map.has_heard_of(*server));
+        Vec::from_iter(std::collections::BTreeSet::from_iter(ours.chain(theirs)))
     }
 
-    /// Finds the newest map, through our own and through the pool file, which may be newer than our disks.
-    async fn find_the_pool(&self) -> Result<Census, String> {
-        let (operator, own) = (self.operator(), (*self.map()).clone());
-        let (found, of_file) = join(operator.read_beside(own), operator.read()).await;
-        let is_better = match found.map.is_foreign_to(&of_file.map) {
-            // Our disks are those of an earlier pool.
-            true => found.is_lost() && !planted!("dead-pool-governed"),
-            false => {
-                of_file.map.revision() > found.map.revision()
-                    && !planted!("old-disk-hides-added-servers")
-            }
+    /// Finds the newest map, through our own and through both pool files, which may be newer than our disks.
+    async fn find_the_pool(&self, file: &[String]) -> Result<Census, String> {
+        let (ours, own) = (self.operator(), (*self.map()).clone());
+        let theirs = keelring_protocol::admin::Operator {
+            file: if planted!("recovery-ignores-the-commands-file") { ours.file } else { file },
+            ..ours
         };
-        let best = if is_better && !of_file.is_lost() { of_file } else { found };
+        let (found, of_ours, of_theirs) =
+            futures_util::future::join3(ours.read_beside(own), ours.read(), theirs.read()).await;
+        let best = [of_ours, of_theirs].into_iter().fold(found, |found, of_file| {
+            let is_better = match found.map.is_foreign_to(&of_file.map) {
+                // Our disks are those of an earlier pool.
+                true => found.is_lost() && !planted!("dead-pool-governed"),
+                false => {
+                    of_file.map.revision() > found.map.revision()
+                        && !planted!("old-disk-hides-added-servers")
+                }
+            };
+            if is_better && !of_file.is_lost() { of_file } else { found }
+        });
         match best.map.revision() == Map::default().revision() {
             true => Err("no server that answers has this pool; start the nodes, run `keelring upgrade` for a pool of an \
                          earlier format, or `keelring format` for a new one".into()),

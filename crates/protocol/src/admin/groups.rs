@@ -54,7 +54,8 @@ impl Operator<'_> {
     ///
     /// Fails if the wardens do not answer, if any other server is silent, or if no server has a pool.
     pub async fn recover(&self, lost: &[usize]) -> Result<Troubles, ChangeError> {
-        let reply: Result<Troubles, String> = self.call(&Request::Recover(lost.into())).await?;
+        let reply: Result<Troubles, String> =
+            self.call(&Request::Recover(lost.into(), self.file.into())).await?;
         reply.map_err(ChangeError::Refused)
     }
 

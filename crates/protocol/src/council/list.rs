@@ -67,6 +67,6 @@ fn is_address(text: &str) -> bool {
     text.rsplit_once(':').is_some_and(|(host, port)| {
         is_plain
             && !["", "0.0.0.0", "[::]"].contains(&host)
-            && port.parse().is_ok_and(|port: u16| port != 0)
+            && port.parse().is_ok_and(|number: u16| number != 0 && number.to_string() == port)
     })
 }

@@ -31,7 +31,8 @@ pub enum Request {
     /// Has the leader look at a server that was just formatted. The empty reply comes once it is marked, or after a while.
     Greet(usize),
     /// Rebuilds the log if that is needed, and gives up these servers. Gets the [`Troubles`] that remain, or a refusal.
-    Recover(Vec<usize>),
+    /// The addresses are those of the command's pool file, which may be newer than the leader's.
+    Recover(Vec<usize>, Vec<String>),
     /// Hands over an upgraded pool, and gets an [`ImportReply`].
     Import(ImportPiece),
     /// Asks whether any leader has used a server's region.

@@ -35,7 +35,7 @@ pub(in crate::suites) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = rng.within(1..=4);
     let mut faults = Vec::from_iter((0..rng.within(2..=6)).map(|_| rng.pick(&FAULTS)));
     faults.extend(faults.contains(&FAULTS[18]).then_some(FAULTS[17]));
-    // A format of a pool's only server founds a new pool.
+    // With its only server, a pool would lose every mark.
     faults.retain(|fault| servers > 1 || *fault != "wipe S");
     let mut text = format!(
         "{servers} servers, 32 seats, 96 slots: a start now; b start now; c start now; d start; a visit 1h; a:other visit 1h"

@@ -4,7 +4,7 @@ use super::script::variant;
 use super::stage::perform;
 
 // A server with a copy of each pair reboots together with the wardens. The other servers prove the log, at once or
-// after a provisional map.
+// once enough of them answer.
 scene!("groups/pairs-outlast-a-cold-start", 0..4, |seed, traced| {
     let text = "3 servers, steady: a join 1h; a pair 0,1; a pair 2,0; a:other join 1h; wait 1s;
         leader killed 5s; [blank 0 1s|blank 0 20s; down 1 8s]; wardens restarted 2s; wait 60s";
