@@ -180,13 +180,21 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
 async fn remove_behind_a_warden(pool: &[Rc<World>], world: &Rc<World>) {
     power_cycle(world);
     world.sleep(LONG).await;
-    // Half of the time, the other servers cannot show it that it is behind, and its successor cannot reach the node.
+    // Its first failed commit would end it. So half of the time it sleeps until the node is back, and is then the
+    // only leader that reaches that node, and reaches no other.
+    let (is_hidden, leader) = (world.scenario.seed.is_multiple_of(2), wardens::leader(world));
     let cut_leader_from = |server: &Rc<World>| {
-        if world.scenario.seed.is_multiple_of(2) {
+        if is_hidden {
             wardens::leader(server).requests_cut.begin(world.now(), 2 * LONG);
         }
     };
     pool.iter().filter(|it| it.index != world.index).for_each(cut_leader_from);
+    if is_hidden {
+        world.council.is_scripted.set(true);
+        world.inject(Injection { kind: Kind::Pause, span: LONG }, &leader);
+        // A command that asked it would wait until the node is back.
+        world.council.leaders.take();
+    }
     wardens::depose(world, ms(0));
     world.node.restart(world.now(), LONG);
     remove(pool, world.index).await;
