@@ -133,6 +133,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 660 | [Where the workers' time goes](660-where-the-workers-time-goes.md) | stands; three targets are missed |
 | 661 | [A flood waits, a surge is followed, and a window has four large grabs](661-bursts-and-large-grabs.md) | stands |
 | 662 | [Small cuts do not halve the background](662-small-cuts-in-the-background.md) | open |
+| 850 | [The main job on a full pool](850-the-main-job-on-a-full-pool.md) | stands |
 
 ## Large pools
 
@@ -367,6 +368,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 820 | [A seal without an answer makes a parcel too](820-a-seal-without-an-answer.md) | stands |
 | 915 | [The simulator's scenes, for wardens that come first](915-scenes-for-wardens-that-come-first.md) | stands |
 | 925 | [The commands under the new control plane](925-the-commands-under-the-new-control-plane.md) | stands |
+| 945 | [A second reading of the ported tests](945-a-second-reading-of-the-ported-tests.md) | stands |
 
 ## Benchmarks
 

@@ -263,6 +263,24 @@ fn an_old_log_waits_for_the_servers_that_the_pool_file_has_gained() {
 }
 
 #[test]
+fn a_server_that_only_the_pool_file_names_shows_that_the_log_is_old() {
+    let mut machines = Machines::new(1);
+    let _added = forget_an_addition(&mut machines);
+    let _warden = machines.lone_warden();
+    machines.recover_from("[1] know of decisions");
+}
+
+#[test]
+fn a_recovery_keeps_the_servers_that_only_the_operators_file_names() {
+    let mut machines = Machines::new(1);
+    let (_added, _, older) = forget_an_addition(&mut machines);
+    let _warden = warden(&older);
+    machines.recover_from("their disks may be old");
+    let settings = eventually(|| admin::decided_settings(&machines.site.pool).ok());
+    assert_eq!(settings.members().count(), 2);
+}
+
+#[test]
 fn adding_a_server_that_the_wardens_have_forgotten_destroys_no_parcel() {
     let mut machines = Machines::new(1);
     let (_added, address, older) = forget_an_addition(&mut machines);

@@ -320,6 +320,8 @@ fn a_removal_that_a_lost_disk_has_forgotten_flags_new_groups_until_the_loss_is_a
     drop(warden);
     lose_logs(&file);
     let _warden = self::warden(&file);
+    await_wait(cluster.pool(), "keelring recover");
+    fails(&file, "limit 111", "keelring recover");
     succeeds(&file, "recover");
     eventually(|| command(&file, "limit 111").output().unwrap().status.success().then_some(()));
     assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, Some(1));

@@ -34,6 +34,8 @@ enum Testimony {
     Ahead,
     /// Its region cannot be read.
     Silent,
+    /// So it is, but its node answers, and has a region that nobody can vouch for yet.
+    Unconfirmed,
 }
 
 /// Whether a log is proven, if the wardens may go on with it at all. So many `reserved` nodes are silent, and may be members by now.
@@ -50,7 +52,9 @@ fn weigh(testimonies: &[Testimony], reserved: usize, is_doubted: bool) -> Option
         Some(true)
     } else {
         let may_guess = !is_doubted || planted!("doubted-log-passes-for-current");
-
+        let may_guess = may_guess
+            && (count(Testimony::Unconfirmed) == 0
+                || planted!("unconfirmed-region-passes-for-blank"));
         let is_proof_gone =
             2 * count(Testimony::Unmarked) >= voters || count(Testimony::Silent) + reserved == 0;
         (may_guess && is_proof_gone).then_some(false)
@@ -101,21 +105,18 @@ impl Leader {
             Vec::from_iter(all.iter().filter(|it| it.1 == kind).map(|it| it.0))
         };
         let everybody = [&of_members[..], &of_reserved, &of_strangers].concat();
-        let [ahead, silent] =
-            [Testimony::Ahead, Testimony::Silent].map(|kind| of_kind(kind, &everybody));
+        let unread =
+            |all| [Testimony::Silent, Testimony::Unconfirmed].map(|it| of_kind(it, all)).concat();
+        let (ahead, mut silent) = (of_kind(Testimony::Ahead, &everybody), unread(&everybody));
+        silent.sort_unstable();
         if !ahead.is_empty() {
             self.note_that_the_log_is_old().await;
         }
-        let is_doubted = self.leadership.state().may_be_old()
-            || !of_kind(Testimony::Silent, &of_strangers).is_empty();
+        let is_doubted = self.leadership.state().may_be_old() || !unread(&of_strangers).is_empty();
         let others_ahead =
             everybody[of_members.len()..].iter().filter(|it| it.1 == Testimony::Ahead);
         let testimonies = Vec::from_iter(of_members.iter().chain(others_ahead).map(|it| it.1));
-        let wait = match weigh(
-            &testimonies,
-            of_kind(Testimony::Silent, &of_reserved).len(),
-            is_doubted,
-        ) {
+        let wait = match weigh(&testimonies, unread(&of_reserved).len(), is_doubted) {
             Some(is_proven) => {
                 let era = self.era();
                 _ = self.log.decide(|state| state.resume(&era, is_proven)).await;
@@ -126,7 +127,7 @@ impl Leader {
                 &silent,
                 "may know more than the restarted wardens",
                 "start their nodes on the right regions. If they are on those, run `keelring recover`, with `--lost N` for each \
- that is stopped for good",
+                 that is stopped for good",
             ),
             None => Some(format!(
                 "their disks may be old, and too few servers have a mark to tell; {RECOVER}"
@@ -168,6 +169,7 @@ impl Leader {
                 Testimony::Marked
             }
             Fault::Unusable(Unusable::Blank) => Testimony::Unmarked,
+            _ if fault.is_unconfirmed() => Testimony::Unconfirmed,
             _ if is_silence(&fault) || may_stand_in(&fault) => Testimony::Silent,
             _ => Testimony::Unmarked,
         })
@@ -308,6 +310,8 @@ mod tests {
         assert_eq!(weigh(&[Marked, Leaving, Silent], 0, false), None);
         assert_eq!(weigh(&[Unmarked, Silent, Silent], 0, false), None);
         assert_eq!(weigh(&[Unmarked, Unmarked, Silent], 0, false), Some(false));
+        assert_eq!(weigh(&[Unmarked, Unmarked, Unconfirmed], 0, false), None);
+        assert_eq!(weigh(&[Marked, Marked, Unconfirmed], 0, false), Some(true));
         assert_eq!(weigh(&[Unmarked, Marked], 0, false), Some(false));
         assert_eq!(weigh(&[Unmarked, Unmarked], 0, true), None);
     }

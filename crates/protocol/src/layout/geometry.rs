@@ -34,7 +34,7 @@ pub struct Geometry {
     pub parcel_slots: u32,
     /// How far the parcel table can grow. An extension takes the place of two slots, and has 160 slots
     /// whose parts each need one more page.
-    #[serde(rename = "annexes")]
+    #[serde(rename = "extensions")]
     pub extensions: u32,
     /// How long a client keeps its pages when it neither renews nor pleads, and is not known to have ended.
     pub lease: Duration,

@@ -17,7 +17,11 @@ def test() -> tuple[bool, str]:
         pool.must("server", "drain", server)
     for server in lost:
         pool.stop(pool.nodes[server])
-    code, said = pool.run("recover", *(f"--lost={server}" for server in lost))
+    code, said = pool.run("server", "remove", 3, "--force", "--stopped")
+    if not CONTROL:
+        if code == 0:
+            return True, "one server of four has confirmed a removal"
+        code, said = pool.run("recover", *(f"--lost={server}" for server in lost))
     if code != 0:
         return True, said
     left = [it["server"] for it in pool.status()["servers"]]

@@ -151,7 +151,7 @@ impl PoolSpec {
         );
         within("pool.pages_per_server", self.pages_per_server, 1.0, u32::MAX.into())?;
         within("pool.held_share", self.held_share, 0.0, 1.0)?;
-        within("pool.wardens", self.wardens, 0.0, 16.0)?;
+        within("pool.wardens", self.wardens, 0.0, keelring_harness::VOTERS_MAX as f64)?;
         for (key, value) in
             [("pool.batch", self.batch), ("pool.lanes", self.lanes), ("pool.seats", self.seats)]
         {

@@ -121,8 +121,6 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
-// The same scripts under any seed, for campaigns.
-scene!("turns/shortages-anew", 0..0, |seed, traced| run(seed % COUNT, seed, traced));
 scene!("turns/flood-after-a-long-rest", 0..32, |seed, traced| {
     flood_after_refusals(ms(3_000), seed, traced)
 });

@@ -149,6 +149,7 @@ fn a_server_that_is_lost_just_after_an_upgrade_is_reported_even_by_wiped_wardens
         if is_wiped {
             drop(warden);
             warden = Warden::start_empty(&nodes.pool);
+            crate::fixture::await_wait(&nodes.pool, "keelring recover");
             succeeds(&file, "recover");
         }
         let client = connect(&nodes.pool);

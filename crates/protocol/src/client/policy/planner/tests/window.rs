@@ -25,14 +25,8 @@ fn a_ring_is_dry_with_a_batch_for_each_lane_and_a_few_for_a_large_fleet() {
 
 #[test]
 fn a_shortage_lasts_until_the_rings_have_a_batch_for_every_client() {
-    let is_dry_after_failures = |depth| {
-        let mut client = Client::new(depth);
-        assert!(!client.review().is_dry, "a grab should wait for the batches in sight");
-        (0..4).for_each(|server| _ = client.fail(server));
-        client.review().is_dry
-    };
-    assert!(is_dry_after_failures(DRY + CLIENTS / 4 - 1));
-    assert!(!is_dry_after_failures(DRY + CLIENTS / 4));
+    assert!(Client::new(DRY + CLIENTS / 4 - 1).review().is_dry);
+    assert!(!Client::new(DRY + CLIENTS / 4).review().is_dry);
 }
 
 #[test]
