@@ -35,6 +35,16 @@ A second reader went through the first version with the model's rules. None of t
 | `format` wiped an idle server that was ahead. | It refuses. |
 | A server that was given up while ahead never heard of its removal. | A removed server is never ahead. |
 
+## What a test on real processes found
+
+[That test](runs/breaking-the-new-control-plane.md) and [a second reading](945-a-second-reading-of-the-ported-tests.md) came after the review. The model has a fixed set of servers, so it could show none of these.
+
+| What was wrong | The change |
+|---|---|
+| The log went back to before the pool had grown, and the old servers rebooted. The wardens guessed, although newer servers in their own pool file answered. A live group then listed nothing. | A cold start questions every server of the pool file. A silent one forbids the guess. |
+| `recover` dropped healthy servers that only the operator's pool file named. | The request carries that file's servers. |
+| A node that answered with an unconfirmed region counted as away, so the wardens could guess beside it. | Such a node forbids the guess. |
+
 ## What is left
 
 - A client or a command may overwrite the forgotten map of a server that is ahead, if the wardens have overtaken it. The mark stays, so `recover` is still demanded, and flags every group. Moved parcels that only that map knew of are lost.

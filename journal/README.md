@@ -133,7 +133,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 660 | [Where the workers' time goes](660-where-the-workers-time-goes.md) | stands; three targets are missed |
 | 661 | [A flood waits, a surge is followed, and a window has four large grabs](661-bursts-and-large-grabs.md) | stands |
 | 662 | [Small cuts do not halve the background](662-small-cuts-in-the-background.md) | open |
-| 850 | [The main job on a full pool](850-the-main-job-on-a-full-pool.md) | stands |
+| 850 | [The main job on a full pool](850-the-main-job-on-a-full-pool.md) | its instruments stand, and its client was taken back |
 
 ## Large pools
 
@@ -949,3 +949,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [strict-checks-and-fresh-seeds.md](runs/strict-checks-and-fresh-seeds.md) | 200,000 fresh seeds, and the checks that became strict again |
 | [cost-of-the-fixes.md](runs/cost-of-the-fixes.md) | Grabs and parcels of 5c3a7689, in turn with e47feb22 |
 | [pleas-beside-94b4ce5a.md](runs/pleas-beside-94b4ce5a.md) | The peak of 5b7ee65b, with and without faults, in turn with 94b4ce5a |
+| [breaking-the-new-control-plane.md](runs/breaking-the-new-control-plane.md) | Faults against the wardens of 0cd88e5a, on real processes |

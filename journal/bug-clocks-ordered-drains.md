@@ -8,7 +8,7 @@ In the same way, a drain that had succeeded lost to an earlier `server add --for
 **The fix.** `Operator::set_state` follows the steps of a limit. If all servers answer, it takes the very next revision. If only a majority does, it reserves a revision there first.
 Without a majority it still stores the change under the very next revision, because a pool that has lost half of its servers must be able to drain them. The command then fails, and says that the change is not confirmed.
 
-**The tests.** `drain_in_turn` in [`clocks.rs`](../testing/sim/src/suites/histories/clocks.rs) has the planted bugs `drain-without-a-reservation` and `drain-confirmed-without-a-majority`.
+**The tests.** `drain_in_turn` in `clocks.rs` has the planted bugs `drain-without-a-reservation` and `drain-confirmed-without-a-majority`.
 The commands' test is `half_of_the_servers_confirm_neither_a_drain_nor_its_end` in [`changing.rs`](../crates/cli/tests/commands/changing.rs).
 
 **The cost.** Beside a silent server, the change is written twice, and the command waits once more. Without a majority, `server drain`, and `server add` of a member, exit with 1. Two changes that both failed may take effect in either order.

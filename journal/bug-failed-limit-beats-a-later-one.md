@@ -18,7 +18,7 @@ Its revision is just above the limits that it can see, and so below the next res
 **The same flaw in `server add`.** Reading the code showed that a command which calls a drain off, and is killed, could beat a later drain in the same way. If all servers answer, it now gives them all the drain first, and then takes the very next revision.
 A drain wins a tie. [A later fix](bug-clocks-ordered-drains.md) covers silent servers.
 
-**The tests.** The scripts in [`clocks.rs`](../testing/sim/src/suites/histories/clocks.rs) catch the planted bugs `limit-without-a-reservation`, `limit-by-a-blind-author`, `wiped-server-confirms-a-limit` and `killed-undrain-beats-a-later-drain`.
+**The tests.** The scripts in `clocks.rs` catch the planted bugs `limit-without-a-reservation`, `limit-by-a-blind-author`, `wiped-server-confirms-a-limit` and `killed-undrain-beats-a-later-drain`.
 
 **The cost.** The settings have eight more bytes. In a pool of three or more, a limit is written twice, and the command waits once more for a silent server.
 With one server of three silent and another restarted, a limit fails until that one has caught up. Two limits that both failed may take effect in either order.
