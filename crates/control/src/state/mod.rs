@@ -1,6 +1,6 @@
 //! All that the wardens know, and how their leader decides. A decision has no clock, no randomness and no verbs.
 //!
-//! The leader decides on a draft of the state, and [takes](State::take_changes) the changed [rows](rows) for the log.
+//! The leader decides on a draft of the state, and [takes](State::take_changes) the changed rows for the log.
 
 mod cold_start;
 pub mod groups;

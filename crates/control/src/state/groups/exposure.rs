@@ -68,7 +68,7 @@ impl Exposure {
         self.singles.contains(&server) || had_pairs && is_second
     }
 
-    /// Whether [`mend`](Self::mend) would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
+    /// Whether `mend` would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
     pub fn could_be_mended(
         &self,
         surveyed: &BTreeSet<usize>,
