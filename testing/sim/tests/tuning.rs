@@ -197,7 +197,10 @@ fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
 
 #[test]
 fn takers_wait_for_the_giver_just_ahead_of_them() {
-    expect("the megabytes a second, most of them sweeps", DRY_AND_UNEVEN.bytes_per_s / 1e6, 14.3);
+    // A packet may be held up for 2 ms, so takers often catch up with givers. Single seeds give 12 to 15.4.
+    let uneven = |seed| Model { seed, jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() };
+    let mean = (1..=4).map(|seed| measure(uneven(seed)).bytes_per_s).sum::<f64>() / 4.0;
+    expect("the megabytes a second, most of them sweeps", mean / 1e6, 14.3);
 }
 
 #[test]
