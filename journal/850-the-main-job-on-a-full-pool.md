@@ -74,3 +74,5 @@ Processes are refused far more than the simulator predicts at 99.5%, and the cau
 
 Two fresh seeds of `turns/shortages-anew` starve a client for 5 s, and the old client passes both: 496098 (script 12) and 251870 (script 18). Neither has been traced.
 The first was the only failure in 992 seeds of all scripts and 96 of its own script. The second was one of 24 seeds of its script.
+
+The rule for far clients is in the tree, since the old client has that starvation too (seed 342 of `turns/shortages`).
