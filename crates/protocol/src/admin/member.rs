@@ -80,6 +80,12 @@ impl Operator<'_> {
         let lends = replaces.is_none() || planted!("format-lends-before-it-tells");
 
         let survey = RegionSurvey::of(&node).await.map_err(blame)?;
+        // The leader may have formatted the region since we read the map. It would then refuse to record our format.
+        let is_later =
+            survey.open(&node).is_ok_and(|it| known.map.admit(&it) == Err(Unusable::Unfinished));
+        if is_later && self.ask(Request::Read).await?.latest_format_id(server) != replaces {
+            return Err(blame(Unusable::Contested.into()));
+        }
         let (hello, geometry) = (survey.hello(), format.geometry);
         let record = async |format| {
             self.commit(Command::Formatted {
