@@ -172,7 +172,7 @@ impl Suite {
             Suite::Histories => histories::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
-            Suite::LastPages => 200,
+            Suite::LastPages => 520,
             Suite::Transfers => leases::FROZEN_DRIVER + 1,
             Suite::Links => crowded_link::SEEDS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
