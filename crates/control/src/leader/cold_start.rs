@@ -126,8 +126,8 @@ impl Leader {
             None if !silent.is_empty() => wait_for(
                 &silent,
                 "may know more than the restarted wardens",
-                "start their nodes on the right regions. If they are on those, run `keelring recover`, with `--lost N` for each \
-                 that is stopped for good",
+                "start their nodes on the right regions, and run `keelring recover` if they are \
+                 there already. For each that is stopped for good, run `keelring recover --lost N`",
             ),
             None => Some(format!(
                 "their disks may be old, and too few servers have a mark to tell; {RECOVER}"
