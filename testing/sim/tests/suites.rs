@@ -72,9 +72,17 @@ fn declared_scenes_break_no_promise() {
     for pair in scenes.windows(2) {
         assert_ne!(pair[0].name, pair[1].name, "two scenes have one name");
     }
-    for scene in scenes {
+    for scene in scenes.iter().filter(|it| it.name != THOUSAND) {
         passes(scene.name);
     }
+}
+
+/// This scene keeps two cores busy for minutes, so it runs beside the others.
+const THOUSAND: &str = "homes/thousand";
+
+#[test]
+fn a_pool_of_a_thousand_servers_finds_its_last_page() {
+    passes(THOUSAND);
 }
 
 /// Runs only `SCENE`, and of that only `SEED` if there is one. A suite includes its scenes.
