@@ -97,3 +97,23 @@ fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
     assert_eq!(vacate(old), Err(Refusal::Gone));
     new.into_iter().for_each(|slot| vacate(slot).unwrap());
 }
+
+/// A call that takes only handles may stall for any time between finding its slot and changing it.
+#[test]
+fn no_slot_of_a_closed_client_is_good_for_the_next_client_of_its_table() {
+    let table = Table::default();
+    table.prepare(LEASE, 0..3);
+    let old = grab(&table, 0..3);
+    [0, 1, 1].into_iter().for_each(|at| table.pins.pin(old[at]).unwrap());
+    table.release();
+
+    table.prepare(LeaseId::from_raw(2), 0..3);
+    let new = grab(&table, 0..3);
+    table.pins.pin(new[0]).unwrap();
+    table.pins.unpin(old[0]);
+    assert_eq!(vacate(new[0]), Err(Refusal::InUse));
+    (0..2).for_each(|_| table.pins.pin(new[1]).unwrap());
+    (0..2).for_each(|_| table.pins.unpin(new[1]));
+    assert!(!old[2].try_vacate());
+    new[1..].iter().for_each(|&slot| vacate(slot).unwrap());
+}

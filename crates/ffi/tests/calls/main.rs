@@ -6,6 +6,7 @@
 mod api;
 mod arguments;
 mod handles;
+mod lifetimes;
 mod parcels;
 mod races;
 mod streams;
