@@ -26,7 +26,7 @@ fn slot(word: &Word, generation: u32) -> Slot<'_> {
 /// Loom fails a model in which two threads touch a `Cell` and neither is known to be first.
 fn a_write_ends_before_the_next_holder_begins() {
     let shared = Rc::new((Word::default(), Cell::new("")));
-    shared.0.renew();
+    shared.0.renew(1);
     let threads: [fn(Slot, &Cell<&str>); 3] = [
         |slot, memory| {
             if slot.claim(State::Pinned).is_ok() {
@@ -51,7 +51,7 @@ fn a_write_ends_before_the_next_holder_begins() {
 /// A batch return is under way while its lease ends and the word is used again.
 fn a_stale_return_spares_the_next_use() {
     let word = Rc::new(Word::default());
-    word.renew();
+    word.renew(1);
     let stale = spawn({
         let word = word.clone();
         move || {
@@ -59,7 +59,7 @@ fn a_stale_return_spares_the_next_use() {
             _ = slot.claim(State::Seized).map(|()| slot.settle(State::Vacant));
         }
     });
-    word.renew();
+    word.renew(2);
     stale.join().unwrap();
     slot(&word, 2).claim(State::Vacant).unwrap();
 }

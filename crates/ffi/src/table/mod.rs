@@ -4,6 +4,9 @@
 //! The client's background thread starts a new generation of that word before the page can be grabbed.
 //! A grab then only reads the word, and a return vacates it. Neither call takes a lock, allocates, or
 //! touches memory that is not resident.
+//!
+//! A generation is the number of the table's refill, which goes on counting when the table passes to a
+//! later client. So no pin, and no call that has outlived its client, can name a later client's grab.
 
 mod key;
 mod memory;
@@ -36,8 +39,16 @@ pub(crate) struct Table {
     pub key: Key,
     memory: Memory,
     pub pins: Pins,
-    /// The lease whose pages the table records. Only the background thread and a close use this.
-    lease: Mutex<Option<LeaseId>>,
+    /// Only the background thread and a close use this.
+    refills: Mutex<Refills>,
+}
+
+#[derive(Default)]
+struct Refills {
+    /// The lease whose pages the table records.
+    lease: Option<LeaseId>,
+    /// How many refills the table has had, for all of its clients.
+    count: u32,
 }
 
 impl Table {
@@ -64,25 +75,27 @@ impl Table {
     ///
     /// An ended lease leaves its words as they are, since each is renewed before it is used again.
     fn prepare(&self, lease: LeaseId, entries: impl Iterator<Item = u32>) {
-        if self.lease().replace(lease) != Some(lease) {
+        let mut refills = self.refills();
+        if refills.lease.replace(lease) != Some(lease) {
             self.key.draw();
         }
-        let early = self.early_words();
+        refills.count = refills.count.wrapping_add(1);
+        let (early, generation) = (self.early_words(), refills.count);
         for word in entries.filter_map(|at| early.get(at as usize).or_else(|| self.memory.map(at)))
         {
             // Entries rise.
             keelring::parts::prefetch(std::ptr::from_ref(word).addr() + 2048);
-            word.renew();
+            word.renew(generation);
         }
     }
 
     /// Empties the table of a client that has closed, and gives all its memory back.
     fn release(&self) {
-        *self.lease() = None;
+        self.refills().lease = None;
         self.memory.discard();
     }
 
-    fn lease(&self) -> MutexGuard<'_, Option<LeaseId>> {
-        self.lease.lock().unwrap_or_else(PoisonError::into_inner)
+    fn refills(&self) -> MutexGuard<'_, Refills> {
+        self.refills.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A table is never freed, so a handle can be checked at any time, even while its client closes. A
 //! closed client's tables pass to later clients. That does not revive its handles: their lease
-//! has ended, and each lease has a key of its own.
+//! has ended, each lease has a key of its own, and the words' generations never start again.
 
 use std::ptr::null_mut;
 use std::sync::OnceLock;

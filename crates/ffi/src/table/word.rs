@@ -45,15 +45,15 @@ pub(crate) struct Slot<'a> {
 }
 
 impl Word {
-    /// Begins the next generation, as held. This is done ahead of the grab, since no handle can name
-    /// that generation until a grab has made its serial number. Only one thread may call this.
+    /// Begins a generation, as held. This is done ahead of the grab, since no handle can name that generation
+    /// until a grab has made its serial number. Only one thread may call this.
     #[inline]
-    pub fn renew(&self) {
-        let next = |word: u32| (word | SHARED | STATE).wrapping_add(1) | State::Held as u32;
+    pub fn renew(&self, generation: u32) {
+        let next = generation << GENERATION_SHIFT | State::Held as u32;
         match self.0.load(Relaxed) {
-            word if word & STATE == State::Vacant as u32 => self.0.store(next(word), Relaxed),
+            word if word & STATE == State::Vacant as u32 => self.0.store(next, Relaxed),
             // A call of a lease that has ended may still be changing the word.
-            _ => _ = self.0.fetch_update(Relaxed, Relaxed, |word| Some(next(word))),
+            _ => _ = self.0.fetch_update(Relaxed, Relaxed, |_| Some(next)),
         }
     }
 
