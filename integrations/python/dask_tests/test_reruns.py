@@ -11,9 +11,11 @@ import pandas as pd
 import pytest
 import rig
 from distributed import Client
+from distributed.scheduler import TaskState
 from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, seeded
 
 from keelring import LocalPool, LostError, PoolFullError
+from keelring.dask.groups import Groups
 from keelring.dask.store import Store
 from keelring.dask.worker import PoolWorkerPlugin
 
@@ -189,6 +191,33 @@ def test_a_loss_starts_a_split_afresh_only_if_no_half_is_out(
         assert client.submit(len, halves[0]).exception(rig.PATIENCE_S)
     else:
         assert ids(*halves) == ALL
+
+
+def test_a_loss_never_trusts_a_shuffle_for_the_digests_of_another_run(
+    client: Client, pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def absent_once(groups: Groups) -> str:
+        monkeypatch.undo()
+        return "the pool does not answer"
+
+    monkeypatch.setattr(Groups, "open", absent_once)
+    table, late = shared(rig.drawn(), Gate()), Gate(0)
+    low = mix(table[table.lot < 0.5]).map_partitions(Gate(), meta=META)
+    nothing = dd.from_delayed([dask.delayed(late)(rig.draw(0)[:0])], meta=META)
+    halves = client.compute([mix(dd.concat([low, nothing]), "id"), table[table.lot >= 0.5]])
+    with late.holding(1):
+        distributed.wait(halves[1])
+        eventually(lambda: not rig.results(client, "draw") and len(receipts(client)) == PARTS)
+        rig.wipe(pool)
+    error = halves[0].exception(rig.PATIENCE_S)
+    assert events(client)[0] == "absent" and "lost" in events(client)
+    assert isinstance(error.__cause__, LostError) if error else ids(*halves) == ALL
+
+
+def receipts(client: Client) -> list[TaskState]:
+    """The finished inputs of the shuffles that wait for one input more than `PARTS`."""
+    finished = rig.results(client, "transfer")
+    return [it for it in finished if any(len(at.dependencies) > PARTS for at in it.dependents)]
 
 
 def test_a_loss_starts_a_join_with_its_own_random_source_afresh(

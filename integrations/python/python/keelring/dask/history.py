@@ -91,9 +91,16 @@ class History:
     def has_digests(self, shuffle: str) -> bool:
         return shuffle in self._digests
 
-    def is_checked(self, task: TaskState) -> bool:
+    def can_check(self, task: TaskState) -> bool:
         """Whether this is a barrier that can compare each of its inputs with an earlier run's."""
         return bool(self._barriers.get(id_from_key(task.key)))
+
+    def is_checked(self, run: Run) -> bool:
+        """Whether this is a barrier's run with which any later one is compared.
+
+        Another run's digests prove nothing about a run that left none, or whose are forgotten.
+        """
+        return run in self._barriers.get(id_from_key(run.task.key), ())
 
     def differing(self, shuffle: str, digests: Mapping[Key, bytes]) -> list[Run]:
         earlier = self._digests.get(shuffle, {})
@@ -108,7 +115,7 @@ class History:
 
         def is_gone(run: Run) -> bool:
             is_there = self.stands(run) and run.task.state == "memory"
-            return not is_there and not self.is_checked(run.task)
+            return not is_there and not self.is_checked(run)
 
         return filter(is_gone, run.inputs)
 
@@ -125,5 +132,6 @@ class History:
         if told := (run.task.metadata or {}).pop(INPUT, None):
             shuffle, digest = told
             self._digests.setdefault(shuffle, {})[run] = digest
-        elif (shuffle := id_from_key(run.task.key)) in self._digests:
-            self._barriers.setdefault(shuffle, set()).add(run)
+        elif digests := self._digests.get(shuffle := id_from_key(run.task.key)):
+            if {each.task for each in run.inputs if each in digests} == run.task.dependencies:
+                self._barriers.setdefault(shuffle, set()).add(run)

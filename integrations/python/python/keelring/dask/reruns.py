@@ -45,16 +45,14 @@ def outdated(scheduler: Scheduler, history: History, replaced: Iterable[Run]) ->
     """Rule 2: the results to drop, since a fault has replaced these runs."""
 
     def unchecked_inputs(task: TaskState) -> Iterable[TaskState]:
-        return () if history.is_checked(task) else filter(_is_pending, task.dependencies)
+        return () if history.can_check(task) else filter(_is_pending, task.dependencies)
 
     def passes(run: Run) -> bool:
-        return not history.is_checked(run.task) and (not history.stands(run) or _may_drop(run.task))
+        return not history.is_checked(run) and (not history.stands(run) or _may_drop(run.task))
 
     later = lineage.reach(lineage.open_barriers(scheduler), lambda task: task.dependents)
     unchecked = lineage.reach(filter(_is_pending, later), unchecked_inputs)
-    doubted = (
-        run for run in replaced if run.task in unchecked and not history.is_checked(run.task)
-    )
+    doubted = (run for run in replaced if run.task in unchecked and not history.is_checked(run))
     old = lineage.reach(doubted, history.gone_inputs)
     tasks = {run.task for run in history.heirs(old, passes) if history.stands(run)}
     inputs = tasks & lineage.behind_shuffles(scheduler)
