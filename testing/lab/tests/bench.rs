@@ -457,6 +457,31 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold lost");
     assert_eq!(report["faults"]["machine_kill_inferred"], 1);
+    assert_eq!(report["struck_share"], 0.0);
+}
+
+/// A machine that is short of processors freezes in the same way.
+#[test]
+fn a_frozen_machines_misses_count_unless_its_pause_was_declared() {
+    let (fixture, cluster) = (Fixture::new(""), cluster());
+    let [steady, mut frozen] = fixture.shares([&cluster.pool_file(); 2].map(PathBuf::as_path));
+    let has_worked =
+        || fs::metadata(fixture.0.path().join("1.gz")).is_ok_and(|record| record.len() > 5000);
+    eventually(|| has_worked().then_some(()));
+    frozen.pause();
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    frozen.resume();
+    [steady, frozen].into_iter().for_each(finish);
+    let pause = "fault = [{ kind = 'pause', machines = [1], at_s = 0, for_s = 60 }]";
+    fs::write(fixture.0.path().join("pause.toml"), pause).unwrap();
+
+    let (all, _) = fixture.report("merge 0.gz 1.gz");
+    let (rest, _) = fixture.report("merge 0.gz 1.gz --faults pause.toml");
+    assert!(all["faults"]["machine_pause_inferred"].as_u64() >= Some(1));
+    let [counted, spared] = [&all, &rest].map(|it| it["calls"]["scheduled"].as_f64().unwrap());
+    assert!(counted > spared, "{counted} calls count, and {spared} without the frozen machine");
+    assert_eq!(all["struck_share"], 0.0);
+    assert!((rest["struck_share"].as_f64().unwrap() - (1.0 - spared / counted)).abs() < 1e-9);
 }
 
 /// The second machine is given a twin of server 1, which hands out the same ids. Each machine's

@@ -18,7 +18,7 @@ const AGES: f64 = 1e7;
 const UNSENT_S: f64 = 1.5;
 /// How long a cut may have lasted before the first failed handshake, and after the last.
 const SILENCE_SLACK_S: f64 = 1.5;
-/// A shorter freeze may be a busy machine. It excuses the allocator, but its misses still count.
+/// A freeze of this length is reported, unless it was declared.
 const PAUSE_S_MIN: f64 = 1.0;
 
 /// Checks the records of one run's shares and of its drain. Records may be missing or cut short.
@@ -174,6 +174,7 @@ impl Merged<'_> {
             {
                 faults.push(Fault { kind: FaultKind::Crash(client), possible, certain: killed });
                 self.record.history.silent_crashes.push(client);
+                self.record.vanished.extend(killed.is_none().then_some(client));
             }
             if killed.is_none() {
                 self.mark("machine_kill_inferred", Span::at(part.written_at));
@@ -199,19 +200,16 @@ impl Merged<'_> {
         self.mark("record_missing", Span::at(0.0));
     }
 
+    /// A machine that its own load has frozen looks just like one that was paused. So a freeze excuses the
+    /// allocator, but only a declared pause keeps the misses from counting.
     fn infer_pauses(&mut self, machine: u32, part: &Part) {
         for &freeze in &part.observations.freezes {
-            let certain = Some(freeze).filter(|freeze| freeze.seconds() > PAUSE_S_MIN);
-            let pause = |&client| Fault {
-                kind: FaultKind::Pause(client),
-                possible: freeze.widened(0.05),
-                certain,
-            };
+            let pause = |&client| Fault::suspected(FaultKind::Pause(client), freeze.widened(0.05));
             self.record.history.faults.extend(part.clients.iter().map(pause));
             let is_declared = self
                 .declarations(&[Kind::Pause])
                 .any(|(pause, span)| pause.machines.contains(&machine) && span.overlaps(freeze));
-            if certain.is_some() && !is_declared {
+            if freeze.seconds() > PAUSE_S_MIN && !is_declared {
                 self.mark("machine_pause_inferred", freeze);
             }
         }

@@ -30,6 +30,9 @@ pub struct Record {
     pub(crate) lateness: Distribution,
     pub(crate) service: Service,
     pub(crate) passages: Vec<Passage>,
+    /// The clients whose records break off, although no declared fault has ended them.
+    #[serde(skip)]
+    pub(crate) vanished: Vec<ClientId>,
 }
 
 impl Record {

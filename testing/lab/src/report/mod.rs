@@ -56,6 +56,10 @@ pub struct Report {
     pub transfer_us: Option<Percentiles>,
     /// How long after its due time each run began.
     pub late_us: Percentiles,
+    /// The share of all scheduled grabs that belong to clients which an injected or declared fault has struck.
+    /// The figures of misses leave those out.
+    #[serde(default)]
+    pub struck_share: f64,
     /// The share of scheduled grabs that were slow, refused or dropped, among unstruck clients.
     pub miss_share: f64,
     /// The same for the worst of those clients.
@@ -231,6 +235,7 @@ impl Report {
         let struck = struck(&record, seconds);
         let spared = || spared(&record, &struck);
         let all = sum(ticks.iter().map(|tick| tick.calls));
+        let everybody = sum(record.service.tallies.iter().map(|tally| tally.calls));
         let of_spared = sum(spared().map(|tally| tally.calls));
         let mut by_client = HashMap::<ClientId, Calls>::new();
         spared().for_each(|tally| by_client.entry(tally.client).or_default().add(tally.calls));
@@ -299,6 +304,7 @@ impl Report {
             refusal_us: times(Timed::Refusal),
             transfer_us: times(Timed::Transfer),
             late_us: (&record.lateness).into(),
+            struck_share: everybody.share(everybody.scheduled - of_spared.scheduled),
             miss_share: of_spared.miss_share(),
             miss_share_worst_client: worst_client(Calls::miss_share),
             miss_share_worst_second: worst(|second| second.miss_share),
@@ -354,12 +360,12 @@ impl Report {
     }
 }
 
-/// The clients that a fault is known to have struck while they were measured.
+/// The clients that an injected or declared fault has struck while they were measured.
 /// A server's outage strikes none of them.
 fn struck(record: &Record, seconds: f64) -> HashSet<ClientId> {
     let in_time = record.history.faults.iter().filter(|fault| fault.possible.from < seconds);
     let victims = in_time.filter_map(|fault| match fault.kind {
-        FaultKind::Crash(client) => Some(client),
+        FaultKind::Crash(client) => Some(client).filter(|it| !record.vanished.contains(it)),
         FaultKind::Pause(client) | FaultKind::Cut(client, _) => fault.certain.map(|_| client),
         _ => None,
     });

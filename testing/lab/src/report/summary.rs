@@ -83,6 +83,14 @@ impl Report {
             [self.miss_share, self.miss_share_worst_client, self.miss_share_worst_second]
                 .map(percent);
         row(f, "misses", format_args!("{all}; worst client {client}, worst second {second}"))?;
+        if self.struck_share > 0.0 {
+            let share = percent(self.struck_share);
+            row(
+                f,
+                "",
+                format_args!("without the {share} of all calls whose clients a fault struck"),
+            )?;
+        }
         let [all, second] = [self.refused_share, self.refused_share_worst_second].map(percent);
         let refusals = format!("{all}; worst second {second}");
         let [scheduled, slow, refused, dropped] = ["scheduled", "slow", "refused", "dropped"]
