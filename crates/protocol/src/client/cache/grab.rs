@@ -219,7 +219,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             false => cache.allowance_to_come(),
         };
         if gives_up.is_some() && self.exceeds(allowance()) && !self.has_enough(now) {
-            self.leave_demand(lacking, began);
+            self.leave_demand(lacking, began, now);
             return self.refuse(Refusal::OverLimit);
         } else if let Some(GiveUp { findings_from, .. }) = gives_up
             && (is_deferred
@@ -228,7 +228,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
                     && !crate::planted!("store-waits-for-a-proof"))
             && !self.has_enough(now)
         {
-            self.leave_demand(lacking, began);
+            self.leave_demand(lacking, began, now);
             return self.refuse(match self.explain(now, empty_since.is_some()) {
                 Refusal::Contention | Refusal::Unreachable(_) => Refusal::TooFew,
                 refusal => refusal,
@@ -237,7 +237,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             || self.gives_up.is_none() && empty_since.is_some_and(|since| since >= began)
             || is_first && cache.shortage.should_fail_fast(now, self.deadline)
         {
-            self.leave_demand(lacking, began);
+            self.leave_demand(lacking, began, now);
             return self.refuse(self.explain(now, empty_since.is_some()));
         }
         self.want(lacking);
@@ -328,12 +328,12 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// Tells the background thread of a refusal, so that a caller whose deadline is shorter than a
     /// refill finds pages, or the truth, when it tries again.
-    fn leave_demand(&self, pages: usize, began: Instant) {
+    fn leave_demand(&self, pages: usize, began: Instant, now: Instant) {
         if crate::planted!("impatient-grabs-are-no-demand") && self.deadline.is_zero() {
             return;
         }
         let shortage = &self.cache.shortage;
-        shortage.note_refusal(began);
+        shortage.note_refusal(began, now);
         // A caller that repeats a large grab is not asking for more each time.
         shortage.refused.add(pages.min(POP_MAX));
         // A page is kept for seconds for a caller that needs only one. A store needs all of its pages.

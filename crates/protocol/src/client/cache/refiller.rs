@@ -164,6 +164,7 @@ impl Refiller {
             returned: handed_out.saturating_sub(cache.members().map(|(_, it)| it.held()).sum()),
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
+            refusals: cache.shortage.refusals(),
             largest: cache.shortage.waiters.take_largest(),
             takes_from: Instant(cache.takes_from.load(Relaxed)),
             allowance: cache.allowance().saturating_add(cache.overdraft.lacking()),

@@ -8,7 +8,10 @@ use super::counters::Counter;
 use super::waiters::Waiters;
 use crate::Instant;
 use crate::base::tuning;
-use crate::client::policy::Deferral;
+use crate::client::policy::{Deferral, Refusals};
+
+/// How exactly a run of refusals is dated. Many threads may be refused at once, and most of them then only read.
+const RUN_GRAIN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Shortage {
@@ -21,16 +24,33 @@ pub(super) struct Shortage {
     pub is_watching_rings: AtomicBool,
     /// When the first refused grab of this shortage began, or zero if there has been none.
     since: AtomicU64,
+    /// The present run of refusals: when its first grab ended, and when its last grab began and ended.
+    run: [AtomicU64; 3],
     deferred_until: AtomicU64,
     deferred_above: AtomicUsize,
 }
 
 impl Shortage {
-    /// Notes that a grab which began at `began` was refused.
-    pub fn note_refusal(&self, began: Instant) {
+    /// Notes that a grab which began at `began` is refused `now`.
+    pub fn note_refusal(&self, began: Instant, now: Instant) {
         if self.since.load(Relaxed) == 0 {
             self.since.store(began.0, Relaxed);
         }
+        let [first_ended, last_began, last_ended] = &self.run;
+        let before = Instant(last_ended.load(Relaxed));
+        if before.0 == 0 || began >= before + tuning::RETRY_GAP {
+            first_ended.store(now.0, Relaxed);
+        } else if now < before + RUN_GRAIN {
+            return;
+        }
+        last_began.store(began.0, Relaxed);
+        last_ended.store(now.0, Relaxed);
+    }
+
+    /// The latest run of refusals. The background thread may hear of them much later.
+    pub fn refusals(&self) -> Refusals {
+        let [since, retried_at] = [0, 1].map(|at| Instant(self.run[at].load(Relaxed)));
+        Refusals { since, retried_at }
     }
 
     /// Notes that grabs are worth waiting for again.

@@ -30,6 +30,6 @@ mod window;
 
 pub(crate) use backoff::Backoff;
 pub use options::Policy;
-pub(crate) use planner::{Deferral, Demand, Outlook, Planner};
+pub(crate) use planner::{Deferral, Demand, Outlook, Planner, Refusals};
 pub use source::RingView;
 pub(crate) use source::{Source, Stock, Work};

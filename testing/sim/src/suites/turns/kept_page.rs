@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{join_all, select};
 use keelring_protocol::Policy;
 
 use super::detours::Journeys;
@@ -17,6 +17,7 @@ use crate::world::World;
 
 scene!("turns/kept-page", 0..48, run);
 scene!("turns/kept-page-in-a-stream", 0..12, stream);
+scene!("turns/idle-fleet", 0..6, idle_fleet);
 
 fn run(seed: u64, traced: bool) -> Outcome {
     let bit = move |number: u32| (seed >> number & 1) as usize;
@@ -111,5 +112,49 @@ fn stream(seed: u64, traced: bool) -> Outcome {
             }
         };
         select(pin!(eat), pin!(script)).await;
+    })
+}
+
+/// A fleet that holds the whole pool is refused for two seconds. It stops asking, and returns pages. A client that
+/// begins over a second later must get them all at once, since nothing is kept for a caller that kept trying.
+fn idle_fleet(seed: u64, traced: bool) -> Outcome {
+    const RETURNED: usize = 100;
+    let (servers, holders) = [(4, 40), (1, 8), (32, 40)][seed as usize % 3];
+    let mut scenario = Scenario::calm(seed, 16_384 / servers, 64, 8, 64);
+    (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
+    World::run_pool(vec![scenario; servers as usize], traced, async move |pool| {
+        let (world, start) = (&pool[0], || Client::start_on(pool, Policy::default()).remove(0));
+        let hold = async |client: Rc<Client>, count| {
+            let pages = client.grab_anywhere(count..=count, ms(20_000)).await;
+            (client, pages.expect("the pool is free"))
+        };
+        let fleet = join_all((0..holders).map(|_| hold(start(), 2 * RETURNED))).await;
+        let (taker, _) = hold(start(), 16_384 - holders * 2 * RETURNED).await;
+        world.sleep(ms(6_000) + world.rng.up_to(ms(500))).await;
+        let until = world.now() + ms(2_000);
+        let ask = async |(client, _): &(Rc<Client>, _)| {
+            while client.grab_anywhere(1..=1, ms(5)).await.is_err() && world.now() < until {
+                world.sleep(ms(2)).await;
+            }
+        };
+        join_all(fleet.iter().map(ask)).await;
+        world.sleep(ms(500)).await;
+        fleet.iter().for_each(|(client, pages)| client.give_back_anywhere(&pages[..RETURNED]));
+        world.sleep(ms(1_100)).await;
+
+        let (mut missing, began) = (holders * RETURNED, world.now());
+        while missing > 0 && world.now() < began + ms(5_000) {
+            match taker.grab_anywhere(1..=missing, ms(5)).await {
+                Ok(pages) => missing -= pages.len(),
+                Err(Refusal::Empty) => {
+                    return world.fail("false_empty", format!("{missing} pages are free"));
+                }
+                Err(_) => world.sleep(ms(2)).await,
+            }
+        }
+        let took = world.now() - began;
+        if took > ms(600) {
+            world.fail("late_return", format!("the last page took {took:?}"));
+        }
     })
 }

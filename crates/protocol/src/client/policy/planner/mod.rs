@@ -16,6 +16,7 @@ mod waits;
 use std::time::Duration;
 
 use self::retry::Retry;
+pub(crate) use self::seldom::Refusals;
 use self::seldom::SeldomCaller;
 use self::supply::Supply;
 use super::options::Policy;
@@ -41,6 +42,8 @@ pub(crate) struct Demand {
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
     pub refused: usize,
+    /// The run of refusals to which that grab belongs.
+    pub refusals: Refusals,
     /// The largest grab that began since the last review.
     pub largest: usize,
     /// Until when only waiting grabs get pages from a ring, because of a confirmed return.
@@ -250,9 +253,16 @@ impl Planner {
         // that it held up are not those of a caller that asks seldom, for which pages would be kept.
         match now - self.reviewed_at {
             gap if gap > 2 * RENEWAL => self.refused.forget_caller(),
+            // A refusal need not wake the client, so the rest may have ended long before this review.
+            _ if demand.refused > 0 && !crate::planted!("refusals-are-dated-by-their-review") => {
+                self.rest += demand.refusals.since - self.reviewed_at;
+            }
             gap => self.rest += gap,
         }
         self.seldom.observe(now, &demand, self.rest >= UNUSED_AGE, self.taken);
+        if demand.refused > 0 {
+            self.rest = Duration::ZERO;
+        }
         if demand.asked != self.asked.0 || demand.waiting > 0 {
             (self.asked, self.rest) = ((demand.asked, now), Duration::ZERO);
         }

@@ -16,6 +16,15 @@ use crate::client::policy::source::Source;
 /// a tick to notice the end of a flow, that leaves a kept page time to reach a waiter within a second.
 const FLOW_GAP: Duration = Duration::from_millis(550);
 
+/// Refused grabs of which each began within [`RETRY_GAP`] of the end of the one before.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Refusals {
+    /// When the first was refused.
+    pub since: Instant,
+    /// When the last began.
+    pub retried_at: Instant,
+}
+
 /// A caller that was refused one page after its client had been idle.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SeldomCaller {
@@ -25,8 +34,6 @@ pub(super) struct SeldomCaller {
     served_at: Option<Instant>,
     /// Whether no grab has been refused since the client was idle, and pages were served only singly.
     is_rested: bool,
-    /// When any grab was last refused.
-    refused_at: Option<Instant>,
     /// When the caller was refused.
     refusal: Option<Instant>,
     /// The count of taken batches from which the next half ration is counted, and when the last one was complete.
@@ -55,14 +62,15 @@ impl SeldomCaller {
         if demand.refused == 0 {
             return;
         }
-        let is_retry = self.refused_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
-        if std::mem::take(&mut self.is_rested) && !is_retry && demand.refused == 1 {
+        let keeps_trying = demand.refusals.retried_at >= demand.refusals.since + RETRY_GAP
+            && !crate::planted!("refusals-are-dated-by-their-review");
+        if std::mem::take(&mut self.is_rested) && !keeps_trying && demand.refused == 1 {
             if self.refusal.replace(now).is_none() {
                 (self.flow, self.has_yielded) = ((taken, None), false);
             }
         } else {
             // A caller that keeps trying is soon missed when it stops.
-            self.refusal.take_if(|&mut at| now >= at + RETRY_GAP);
+            self.refusal.take_if(|&mut at| keeps_trying || now >= at + RETRY_GAP);
         }
     }
 }

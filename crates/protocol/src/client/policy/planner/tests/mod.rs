@@ -16,7 +16,7 @@ mod window;
 
 use std::time::Duration;
 
-use super::{Demand, Outlook, Planner};
+use super::{Demand, Outlook, Planner, Refusals};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
 use crate::client::policy::window::Window;

@@ -94,3 +94,16 @@ fn a_pause_of_the_whole_client_does_not_make_its_caller_seem_slow() {
     }
     assert!(!is_looking(client.after(RENEWAL)));
 }
+
+#[test]
+fn a_caller_that_kept_trying_between_two_reviews_is_not_expected() {
+    for (tried_for, is_expected) in [(ms(100), true), (ms(300), false)] {
+        let mut client = Client::new(0);
+        client.review();
+        let since = client.now;
+        client.demand.refused = 1;
+        client.demand.refusals = Refusals { since, retried_at: since + tried_for };
+        client.after(ms(300)).review();
+        assert_eq!(is_looking(client.after(RENEWAL)), is_expected);
+    }
+}

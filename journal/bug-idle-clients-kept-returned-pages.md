@@ -1,0 +1,28 @@
+# Clients that had kept asking kept returned pages for seconds
+
+**Who found it.** An independent test of a pool that has run dry.
+
+**How it showed.** Forty clients were refused for 2 s, stopped asking, and returned pages. About 25 of those pages reached the only asker up to 3 s late. At 94b4ce5a none was late.
+
+**The cause.** A client keeps one page for [a caller that asks seldom](bug-seldom-and-distant-callers-starve.md). It knew such a caller by a refusal after 225 ms of rest, and dated refusals by the review that heard of them. At an empty ring, reviews had come to be 225 ms apart. So a hundred refusals in a row looked like one refusal after a rest.
+
+**The fix.** The worker that is refused now notes when its run of refusals began, and when it last tried. A rest ends at that beginning, and a run of 225 ms is no seldom caller. The planner's own date of the last refusal is deleted.
+
+**The cost.** A refused grab reads one more cache line, and a client's threads write it at most once in a millisecond. A grab that is served runs no new code.
+
+**The tests.** `turns/idle-fleet` has one, four and 32 servers, and the planted bug `refusals-are-dated-by-their-review`. The case `idle_clients_keep_returned_pages` runs real processes.
+
+## What is still open
+
+If each of the forty clients is refused only *once*, each rightly keeps a page. Those pages should go to a waiter within a second of the last return, and take up to 3.9 s.
+
+A keeper holds its page against waiters while pages flow. It judges that by the ring's count of batches, times the length of the last batch that it took. But a kept page that is passed on is a batch too, and so is a reserve that an idle client trims. The keepers pass their pages on one after another, and each time the others see a flow.
+
+[We tried three rules](1390/count-gives-and-doubt-kept-pages.patch), in the simulator. The figures are the last page's delay, in two seeds each.
+
+| Rules | 8 keepers, 1 server | 40 keepers, 4 servers | 40 keepers, 32 servers |
+|---|---|---|---|
+| A flow counts gives, and not takes. For two ticks after a keeper has passed its page on, a batch counts as one page. | | 3.9 s, in one seed | |
+| The same, and a page that was passed on is not fetched again until pages flow. | 0.8 and 1.5 s | 3.7 and 3.9 s | 3.5 and 3.6 s |
+
+They failed because the keepers' flows end at different times, so no fixed time of doubt covers them all. None is in the tree. A real fix needs evidence of a flow that a kept page cannot give, such as a count of pages in the ring, or a ration that is left for a named waiter. Both need a new level.
