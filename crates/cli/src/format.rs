@@ -53,6 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         now.missed.iter().filter(|it| !is_blank(it)).for_each(|it| eprintln!("warning: {it}"));
     }
     let plans = all(plans, "nothing was formatted")?;
+    all(vec![args.shape.expect_settings(&pool, reference)], "nothing was formatted")?;
 
     let report = |server, format: &Format| {
         let (pages, seats) = (format.geometry.pages, format.geometry.client_seats());

@@ -1,5 +1,7 @@
 //! `keelring key` changes the pool's key while the pool runs, and writes the pool file for jobs.
 
+mod currency;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -8,6 +10,7 @@ use anyhow::{Result, ensure};
 use keelring::admin::{self, NodeReport, Observer, SeatSnapshot, SeatState};
 use keelring::{Error, Key, Pool};
 
+use self::currency::Currency;
 use crate::flags::PoolFile;
 use crate::output::{problem, say};
 use crate::parallel::at_once;
@@ -46,6 +49,9 @@ enum KeyAction {
     Add {
         #[command(flatten)]
         pool: PoolFile,
+        /// Do not ask the pool whether this file is current. An outdated file would lock the clients out
+        #[arg(long)]
+        force: bool,
     },
     /// Write a copy of the pool file with which clients can use the pool, but cannot change it
     ForJobs {
@@ -75,7 +81,7 @@ enum KeyAction {
 
 pub fn run(args: Args) -> Result<()> {
     match args.step {
-        KeyAction::Add { pool } => add(&pool),
+        KeyAction::Add { pool, force } => add(&pool, force),
         KeyAction::ForJobs { pool, copy } => write_for_jobs(&pool, &copy),
         KeyAction::Status { pool } => {
             let (lines, is_ready) = examine(&pool.load()?)?;
@@ -93,11 +99,14 @@ pub fn run(args: Args) -> Result<()> {
 fn write_for_jobs(pool_file: &PoolFile, copy: &Path) -> Result<()> {
     let (pool, file, path) = (pool_file.load()?, pool_file.path.display(), copy.display());
     pool.expect_operator()?;
-    let is_earlier_copy = |it: Pool| it.expect_operator().is_err() && it.name == pool.name;
+    let is_earlier_copy =
+        |it: Pool| it.expect_operator().is_err() && (&it.name, it.id) == (&pool.name, pool.id);
     ensure!(
         !copy.exists() || Pool::load(copy).is_ok_and(is_earlier_copy),
         "{path} exists, and is not this pool's file for jobs; choose another name"
     );
+    // A new pool's file for jobs may be written before any node runs.
+    Currency::of(pool_file)?.expect_no_retired_key(pool_file)?;
     if pool.operator_key.is_none() {
         pool_file.update(|pool| _ = pool.operator_key.get_or_insert_with(Key::generate))?;
         say(format!(
@@ -114,9 +123,18 @@ fn write_for_jobs(pool_file: &PoolFile, copy: &Path) -> Result<()> {
     Ok(())
 }
 
-fn add(pool_file: &PoolFile) -> Result<()> {
+fn add(pool_file: &PoolFile, force: bool) -> Result<()> {
     pool_file.load()?.expect_operator()?;
     let file = pool_file.path.display();
+    if !force {
+        let currency = Currency::of(pool_file)?;
+        currency.expect_no_retired_key(pool_file)?;
+        ensure!(
+            currency == Currency::Current,
+            "no node has answered, so {file} may be out of date; start the pool, or add --force if \
+             this is the file that the nodes have"
+        );
+    }
     let add_key = |pool: &mut Pool| {
         pool.old_key.get_or_insert_with(|| std::mem::replace(&mut pool.key, Key::generate()));
     };
@@ -133,6 +151,7 @@ fn add(pool_file: &PoolFile) -> Result<()> {
 fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
     let (pool, file, started) = (pool_file.load()?, pool_file.path.display(), Instant::now());
     pool.expect_operator()?;
+    Currency::of(pool_file)?;
     if pool.old_key.is_none() {
         say(format!("{file} has no old key.\n{}", examine(&pool)?.0));
         return Ok(());

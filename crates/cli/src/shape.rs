@@ -14,8 +14,8 @@ pub struct Shape {
     /// Pages on each server [default: as many as fit]
     #[arg(long, value_name = "N")]
     pages: Option<u32>,
-    /// The most clients, counting dead ones that are still in quarantine [default: as on the other
-    /// servers, or 4096]
+    /// The most clients, counting dead ones that are still in quarantine [default: the pool's, or
+    /// 4096 in a new pool]
     #[arg(long, value_name = "N")]
     seats: Option<u32>,
     /// Page ids in a slot [default: 1024, or fewer on a small server]
@@ -34,22 +34,32 @@ pub struct Shape {
     /// The textbook ring: one lane, and one page id a slot
     #[arg(long, conflicts_with_all = ["batch", "lanes"], hide = true)]
     plain: bool,
-    /// How long a silent client keeps its pages [default: as on the other servers, or 30]
+    /// How long a silent client keeps its pages [default: the pool's, or 30 in a new pool]
     #[arg(long, value_name = "SECONDS")]
     lease_s: Option<u64>,
     /// How long a dead client's seat stays in quarantine before it is used again [default: as on
-    /// the other servers, or 30]
+    /// the pool's servers, or 30]
     #[arg(long, value_name = "SECONDS")]
     quarantine_s: Option<u64>,
 }
 
-/// A formatted server's number and geometry.
-pub type Reference = Option<(usize, Geometry)>;
+/// Where a format finds the pool's settings.
+#[derive(Clone, Copy)]
+pub enum Reference {
+    /// On this server, which stays as it is.
+    Kept(usize, Geometry),
+    /// On a server that is formatted too.
+    Replaced(Geometry),
+    /// No server can be read.
+    Unknown,
+}
 
 impl Shape {
     /// Fails if a flag is out of range.
     pub fn check(&self) -> Result<()> {
-        self.with_pages(self.pages.unwrap_or(1), None).check().map_err(|why| anyhow!(why))
+        self.with_pages(self.pages.unwrap_or(1), Reference::Unknown)
+            .check()
+            .map_err(|why| anyhow!(why))
     }
 
     /// The geometry for one server. It warns if the flags set that server apart from `reference`.
@@ -66,12 +76,24 @@ impl Shape {
             ByteSize(self.with_pages(1, reference).region_len())
         );
         let geometry = self.with_pages(pages, reference);
-        for difference in
-            reference.map_or(Vec::new(), |other| differences((server, geometry), other))
-        {
-            eprintln!("warning: {difference}");
+        if let Reference::Kept(other, theirs) = reference {
+            for difference in differences((server, geometry), (other, theirs)) {
+                eprintln!("warning: {difference}");
+            }
         }
         Ok(geometry)
+    }
+
+    /// Fails if a format would put defaults in the place of settings that the pool has had.
+    pub fn expect_settings(&self, pool: &Pool, reference: Reference) -> Result<()> {
+        let is_stated = self.lease_s.is_some() && self.seats.is_some();
+        let is_known = is_stated || !matches!(reference, Reference::Unknown);
+        ensure!(
+            is_known || !admin::run(pool, async |operator| operator.has_formats().await)?,
+            "no server shows the pool's settings any more; give both --lease-s and --seats, and \
+             --quarantine-s if the pool had one. The log of the wardens' leader has them for each blank server"
+        );
+        Ok(())
     }
 
     /// Fails if a flag asks for something else than a server has, which is not to be formatted.
@@ -104,7 +126,10 @@ impl Shape {
 
     fn with_pages(&self, pages: u32, reference: Reference) -> Geometry {
         let base = if self.plain { Geometry::plain(pages) } else { Geometry::new(pages) };
-        let shared = reference.map_or(base, |(_, geometry)| geometry);
+        let shared = match reference {
+            Reference::Kept(_, geometry) | Reference::Replaced(geometry) => geometry,
+            Reference::Unknown => base,
+        };
         Geometry {
             batch: self.batch.unwrap_or(base.batch),
             lanes: self.lanes.unwrap_or(base.lanes),
@@ -124,10 +149,13 @@ pub fn geometries(pool: &Pool) -> Vec<(usize, Geometry)> {
     at_once(pool.numbers(), read).into_iter().flatten().collect()
 }
 
-/// The first server that can be used and is not about to be formatted.
-pub fn reference_geometry(pool: &Pool, except: &[usize]) -> Reference {
-    let has_others = pool.numbers().any(|server| !except.contains(&server));
-    has_others.then(|| geometries(pool))?.into_iter().find(|(server, _)| !except.contains(server))
+/// The first server that can be used. One that is not about to be `replaced` is preferred.
+pub fn reference_geometry(pool: &Pool, replaced: &[usize]) -> Reference {
+    match geometries(pool).into_iter().min_by_key(|(server, _)| replaced.contains(server)) {
+        Some((server, geometry)) if replaced.contains(&server) => Reference::Replaced(geometry),
+        Some((server, geometry)) => Reference::Kept(server, geometry),
+        None => Reference::Unknown,
+    }
 }
 
 /// How two servers differ in what clients would notice. Sizes, batches and lanes may differ freely.

@@ -49,6 +49,14 @@ pub(super) struct LastFormat {
 }
 
 impl LastFormat {
+    /// A sentence with the flags that give a format by hand the same settings.
+    pub fn flags(&self) -> String {
+        let Geometry { lease, quarantine, .. } = self.geometry;
+        let (lease, quarantine) = (lease.as_secs(), quarantine.as_secs());
+        let seats = self.geometry.client_seats();
+        format!(". It had --lease-s {lease} --seats {seats} --quarantine-s {quarantine}")
+    }
+
     /// Whether the hello of a node with a blank region proves that this format's memory is gone.
     pub fn is_gone(&self, hello: ServerHello) -> bool {
         let place =

@@ -395,7 +395,7 @@ fn a_lock_on_the_folder_does_not_hold_up_a_change_of_the_key() {
     let (directory, file, _) = pool_file("tide");
     let folder = File::open(&directory).unwrap();
     folder.lock().unwrap();
-    let mut add = Process::spawn(command(&file, "key add")).unwrap();
+    let mut add = Process::spawn(command(&file, "key add --force")).unwrap();
     assert!(eventually(|| add.exited()).success());
     assert!(Pool::load(&file).unwrap().old_key.is_some());
 }

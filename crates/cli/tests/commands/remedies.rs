@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use keelring::Page;
+use keelring_lab::workload::PoolSpec;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::fixture::{Holder, PAGES, command, fails, governed, spec, succeeds, tamper};
@@ -51,4 +52,27 @@ fn doctor_names_a_lack_of_files_and_evict_waits_for_its_turn() {
         std::thread::sleep(Duration::from_secs(5));
         prlimit(node, Resource::Nofile, limit).unwrap();
     });
+}
+
+#[test]
+fn a_repeated_format_never_resets_the_pools_settings() {
+    let mut cluster = governed(&PoolSpec { lease_s: Some(7), ..spec(2) });
+    let file = cluster.pool_file();
+    let settings = |cluster: &keelring_lab::Cluster| {
+        let geometry = |server| keelring::admin::geometry(cluster.pool(), server).unwrap();
+        [0, 1].map(geometry).map(|it| (it.lease.as_secs(), it.client_seats()))
+    };
+    succeeds(&file, "format --pages 1024");
+    assert_eq!(settings(&cluster), [(7, 16); 2]);
+
+    for server in 0..2 {
+        cluster.kill(server);
+        std::fs::remove_file(cluster.region(server)).unwrap();
+        cluster.restart(server).unwrap();
+    }
+    for flags in ["--seats 16", "--seats 16 --server 1"] {
+        fails(&file, &format!("format --pages 1024 {flags}"), "give both --lease-s and --seats");
+    }
+    succeeds(&file, "format --pages 1024 --seats 16 --lease-s 7");
+    assert_eq!(settings(&cluster), [(7, 16); 2]);
 }

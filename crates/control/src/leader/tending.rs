@@ -225,11 +225,13 @@ impl Leader {
     async fn revive(&self, node: &Server, address: &str, watched: Duration) {
         let (server, _turn) = (node.index as usize, self.formats.take().await);
         let last = self.last_format(server);
+        let settings = last.as_ref().map(LastFormat::flags).unwrap_or_default();
         let news =
             match crate::revive::revive(&self.operator(), (node, address), last, watched).await {
                 // An operator is about to give it its first format.
                 Ok(Some(Revival::Unknown)) if watched < FIRST_FORMAT_MAX => return,
-                Ok(Some(revival)) => revival.to_string(),
+                Ok(Some(revival @ (Revival::Formatted | Revival::TooEarly))) => revival.to_string(),
+                Ok(Some(revival)) => format!("{revival}{settings}"),
                 Err(ChangeError::Server { fault, .. }) if fault != Unusable::Contested.into() => {
                     format!("it cannot be formatted: {fault}")
                 }

@@ -183,8 +183,7 @@ pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// is not draining or `pool` has an earlier machine's address for its number, or with
 /// [`Invalid::ServerInUse`] or [`Invalid::ServerHasParcels`].
 pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    pool.expect_operator()?;
-    operate(pool, async |operator| operator.remove(server, false).await)
+    take_out(pool, async |operator| operator.remove(server, false).await)
 }
 
 /// The same as [`remove_server`], except that a server whose own node shows that its memory is lost is removed too.
@@ -195,8 +194,7 @@ pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// Fails as [`remove_server`] does, or with [`Invalid::Change`] if more than half of the other
 /// servers cannot be told, or if the server's node may still be running out of reach.
 pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    pool.expect_operator()?;
-    operate(pool, async |operator| operator.remove_lost(server).await)
+    take_out(pool, async |operator| operator.remove_lost(server).await)
 }
 
 /// The same as [`remove_lost_server`], and the caller states that the server's node is stopped. If that
@@ -206,8 +204,7 @@ pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
 ///
 /// Fails as [`remove_lost_server`] does, but not because the node is silent.
 pub fn remove_stopped_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    pool.expect_operator()?;
-    operate(pool, async |operator| operator.remove(server, true).await)
+    take_out(pool, async |operator| operator.remove(server, true).await)
 }
 
 /// Has the wardens rebuild their log from the servers, unless it is current, and removes the `lost` servers. The caller
@@ -287,6 +284,18 @@ fn operate(
     task: impl AsyncFnOnce(&Operator) -> Result<Census, ChangeError> + Send,
 ) -> Result<Configuration> {
     run(pool, task).map(|now| describe(pool, now))
+}
+
+/// Runs a removal, which closes its server before the wardens commit it.
+fn take_out(
+    pool: &Pool,
+    removal: impl AsyncFnOnce(&Operator) -> Result<Census, ChangeError> + Send,
+) -> Result<Configuration> {
+    pool.expect_operator()?;
+    operate(pool, async move |operator| {
+        operator.expect_obeyed().await?;
+        removal(operator).await
+    })
 }
 
 fn describe(pool: &Pool, now: Census) -> Configuration {

@@ -76,7 +76,10 @@ fn format_once(
     formats: &[(usize, Format)],
     on_written: &(impl Fn(usize, &Format) + Sync),
 ) -> Result<Vec<Result<()>>> {
-    let outset = run(pool, async |it| it.begin_formats(formats, &pool.limits, &pool.teams).await)?;
+    let outset = run(pool, async |operator| {
+        operator.expect_obeyed().await?;
+        operator.begin_formats(formats, &pool.limits, &pool.teams).await
+    })?;
     let (written, latest) = (Mutex::new(Vec::new()), Mutex::new(Map::default()));
     let in_hand = if outset.replaces_any() { WAITING_MAX } else { 1 };
     let mut outcomes = side_by_side(pool, formats, in_hand, async |operator, writers, at| {
@@ -112,7 +115,10 @@ pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 /// Fails as [`format_all`] would.
 pub fn check_formats(pool: &Pool, formats: &[(usize, Format)]) -> Result<Vec<Result<()>>> {
     expect_sound(formats)?;
-    let outset = run(pool, async |operator| operator.begin_checks(formats).await)?;
+    let outset = run(pool, async |operator| {
+        operator.expect_obeyed().await?;
+        operator.begin_checks(formats).await
+    })?;
     side_by_side(pool, formats, WAITING_MAX, async |operator, _, at| {
         operator.check_format(&outset, formats[at].0, &formats[at].1).await
     })

@@ -66,5 +66,11 @@ pub struct ImportPiece {
     pub bytes: Vec<u8>,
 }
 
+impl ImportPiece {
+    /// A piece that belongs nowhere. Wardens of every release check its sender's key, with or without a pool, and decide nothing.
+    pub const STRAY: ImportPiece =
+        ImportPiece { whole: (1, 0), offset: u64::MAX, bytes: Vec::new() };
+}
+
 /// The offset of the piece that the leader wants next, or `None` once its log has the pool, or a refusal.
 pub type ImportReply = Result<Option<u64>, String>;

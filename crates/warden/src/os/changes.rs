@@ -18,6 +18,8 @@ pub struct Asked {
 enum Kind {
     /// The reply is a `Result` whose error is a text.
     Command,
+    /// The same, but it only asks whether a command would be obeyed.
+    Check,
     /// Any member may close a group, so the wardens only log this.
     Close,
     /// Each warden takes this by itself.
@@ -33,6 +35,9 @@ impl Asked {
             Request::Call(bytes) => match decode(bytes)? {
                 map::Request::Commit(order) => (describe(&order.command)?, Kind::Command),
                 map::Request::Create(_) => ("begin the pool".into(), Kind::Command),
+                map::Request::Import(piece) if piece.bytes.is_empty() => {
+                    ("change the pool".into(), Kind::Check)
+                }
                 map::Request::Import(piece) => {
                     (format!("import an upgraded pool, from byte {}", piece.offset), Kind::Command)
                 }
@@ -61,14 +66,14 @@ impl Asked {
             self.what
         );
         let why = "this pool file lacks the wardens' `operator_key`; use a copy of their file";
-        Some(encode(&(self.kind == Kind::Command).then(|| encode(&Err::<(), _>(why)))))
+        Some(encode(&(self.kind != Kind::List).then(|| encode(&Err::<(), _>(why)))))
     }
 
     /// Logs the request, unless the reply says that this warden does not lead.
     pub fn log(&self, served: &Served, reply: &[u8]) {
         let outcome = match (&self.kind, decode::<Option<&[u8]>>(reply)) {
             (Kind::List, _) => String::new(),
-            (_, None | Some(None)) => return,
+            (Kind::Check, _) | (_, None | Some(None)) => return,
             (Kind::Close, _) => String::new(),
             (Kind::Command, Some(Some(answer))) => match decode::<Result<(), String>>(answer) {
                 Some(Err(why)) => format!(", which was refused: {why}"),
