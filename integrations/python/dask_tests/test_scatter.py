@@ -38,6 +38,34 @@ def test_scattered_inputs_go_as_soon_as_their_shuffle_ends(
         assert (rig.ids(job), rig.results(client, "part-")) == (rig.ALL, [])
 
 
+@pytest.mark.parametrize("is_scatter_released", ["before", "after"])
+def test_a_persisted_result_of_scattered_inputs_stays_for_a_restart(
+    client: Client, pool: LocalPool, is_scatter_released: str
+) -> None:
+    def release(*futures: Future) -> None:
+        keys = [future.key for future in futures]
+        client.run_on_scheduler(
+            lambda keys, who, dask_scheduler: dask_scheduler.client_releases_keys(keys, who),
+            keys,
+            client.id,
+        )
+
+    parts = client.scatter([rig.draw(at) for at in range(PARTS)])
+    table = dd.from_delayed(parts, meta=META).map_partitions(Gate(), meta=META).persist()
+    distributed.wait(table)
+    if is_scatter_released == "before":
+        release(*parts)
+    job = client.compute(mix(table.map_partitions(gate := Gate(8), meta=META), "id"))
+    with gate.holding():
+        release(*parts, *client.futures_of(table))
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
+    scheduler = client.cluster.scheduler
+    kept = [scheduler.tasks.get(future.key) for future in client.futures_of(table)]
+    eventually(lambda: not any(task and task.state == "memory" for task in kept))
+
+
 @pytest.mark.parametrize("direct", [False, True])
 @pytest.mark.parametrize("is_lost", [False, True])
 def test_a_scatter_replaces_a_value_that_only_a_shuffle_keeps(

@@ -112,7 +112,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._end_finished_behind(keys)
         # Without its scattered inputs, a shuffle that loses a parcel could not restart.
         barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
-        if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
+        if keys := {task.key for task in lineage.irreplaceable_behind(barriers)}:
             self._scattered |= keys
             scheduler.client_desires_keys(keys, KEEPER)
 
