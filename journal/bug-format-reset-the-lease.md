@@ -6,7 +6,7 @@
 
 **The cause.** The command took those settings only from a server that could be read and was not being formatted. Without one, it used the defaults of a new pool. So a format of a whole intact pool reset them too.
 
-**The fix.** The command now also reads the servers that it is about to format. If none can be read, and the wardens have ever recorded a format, it refuses unless it is given both `--lease-s` and `--seats`. The leader's line about a blank server now has the values.
+**The fix.** The command now also reads the servers that it is about to format, even if their last format was interrupted. If none can be read, and the wardens have ever recorded a format, it refuses unless it is given both `--lease-s` and `--seats`. The leader's line about a blank server now has the values.
 
 The wardens' log has each geometry, and the better fix is to ask them. No request returns it, and a new request needs a new level. We rejected two ways around that: to parse the settings out of a refusal's words, and to store them in the pool file, which may be an old copy.
 

@@ -57,15 +57,19 @@ pub fn run(Args { action }: Args) -> Result<()> {
 fn end(pool: &PoolFile, name: String, yes: bool) -> Result<()> {
     let now = pool.configuration()?;
     let pool = &now.pool;
-    let living = admin::groups(pool)?.into_iter().filter(|it| it.label.name == name);
-    let mut groups = BTreeSet::from_iter(living.map(|it| it.id));
+    let (named, others): (Vec<_>, Vec<_>) =
+        admin::groups(pool)?.into_iter().partition(|it| it.label.name == name);
+    let [mut groups, others] =
+        [named, others].map(|living| BTreeSet::from_iter(living.iter().map(|it| it.id)));
     // A region that the pool refuses may be another pool's, with its own group of this name.
     let servers = pool.numbers().filter(|&server| now.refusal(server).is_none());
     let look = |server| Some((server, Observer::connect(pool, server).ok()?.snapshot().ok()?));
     let mut rows = Vec::new();
     for (server, snapshot) in at_once(servers, look).into_iter().flatten() {
         // An earlier run of this command may have ended a group whose pages are not back yet.
-        for share in snapshot.groups.into_iter().filter(|it| it.name == name) {
+        // A share may lack its label, and then has no name, whatever its group's is.
+        let shares = snapshot.groups.into_iter().filter(|it| it.name == name && !name.is_empty());
+        for share in shares.filter(|it| !others.contains(&it.id)) {
             rows.push(vec![name.clone(), server.to_string(), pages_text(share.pages)]);
             groups.insert(share.id);
         }

@@ -149,13 +149,14 @@ pub fn geometries(pool: &Pool) -> Vec<(usize, Geometry)> {
     at_once(pool.numbers(), read).into_iter().flatten().collect()
 }
 
-/// The first server that can be used. One that is not about to be `replaced` is preferred.
+/// The first server that can be used and is not about to be `replaced`, or else the first of those that shows its settings.
 pub fn reference_geometry(pool: &Pool, replaced: &[usize]) -> Reference {
-    match geometries(pool).into_iter().min_by_key(|(server, _)| replaced.contains(server)) {
-        Some((server, geometry)) if replaced.contains(&server) => Reference::Replaced(geometry),
-        Some((server, geometry)) => Reference::Kept(server, geometry),
-        None => Reference::Unknown,
-    }
+    let kept = |server| Some(Reference::Kept(server, admin::geometry(pool, server).ok()?));
+    let begun = |server| Some(Reference::Replaced(admin::begun_geometry(pool, server).ok()?));
+    let first = |found: Vec<Option<Reference>>| found.into_iter().flatten().next();
+    first(at_once(pool.numbers().filter(|server| !replaced.contains(server)), kept))
+        .or_else(|| first(at_once(replaced.iter().copied(), begun)))
+        .unwrap_or(Reference::Unknown)
 }
 
 /// How two servers differ in what clients would notice. Sizes, batches and lanes may differ freely.

@@ -96,6 +96,7 @@ pub async fn upgrade(
         return Ok(done);
     } else if !survey.has_done() {
         wardens::expect_a_leader(operator, &options.wardens).await?;
+        operator.expect_obeyed().await?;
     }
     if survey.decided().is_some() && !planted!("upgrade-plans-twice") {
         let jobs = stored_jobs(&survey).await?;

@@ -109,7 +109,7 @@ def a_restore_stops_the_node_and_a_pause_does_not(guest: Guest) -> None:
     guest.run("rm /memory/region")
     guest.until("exit 0")
     assert start_node(guest).startswith("listening")
-    eventually(lambda: run("format", "--seats", 64, "--force"))
+    eventually(lambda: run("format", "--seats", 64, "--lease-s", 30, "--force"))
     eventually(close_partly_lost_group)
     assert eventually(keys) == set()
 

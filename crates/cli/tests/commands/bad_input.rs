@@ -83,7 +83,7 @@ fn a_region_that_came_up_blank() {
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format --server N`");
-    format(&cluster.pool_file(), "format --server 0 --seats 16");
+    format(&cluster.pool_file(), "format --server 0 --seats 16 --lease-s 30");
 
     // An idle client learns of an outage from its next renewal. Until then promise 5 lets it hand
     // out its reserve, for at most a second. It must be told before it gets a page of a new lease.
@@ -107,7 +107,7 @@ fn a_foreign_region_another_version_or_a_corrupt_header() {
         tamper(cluster.pool(), 0, |batch| batch.write(at, &[99]));
         all_refuse(&cluster, &cluster.pool_file(), hint);
     }
-    succeeds(&cluster.pool_file(), "format --seats 16 --force");
+    succeeds(&cluster.pool_file(), "format --seats 16 --lease-s 30 --force");
     succeeds(&cluster.pool_file(), "audit");
 }
 

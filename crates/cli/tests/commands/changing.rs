@@ -597,7 +597,7 @@ fn a_format_with_an_older_file_brings_back_no_limit_that_was_unset() {
     cluster.kill(0);
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
-    succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
+    succeeds(&old_file, &format!("format --seats 16 --lease-s 30 --pages {PAGES}"));
     succeeds(&old_file, "limit 20 --client later");
     assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }
@@ -931,7 +931,7 @@ fn limits_and_servers_come_back_from_the_wardens_after_a_power_cycle() {
         let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
         node = start(command(&file, &line)).0;
         fails(&file, "doctor", "region is blank");
-        succeeds(kept, &format!("format --seats 16 --pages {PAGES}"));
+        succeeds(kept, &format!("format --seats 16 --lease-s 30 --pages {PAGES}"));
         if kept == &old_file {
             eventually(|| {
                 (json(kept, "status")["servers"][1]["address"] == *address).then_some(())
@@ -963,7 +963,7 @@ fn an_older_file_finds_a_replaced_server_after_a_power_cycle() {
     cluster.restart(0).unwrap();
     let line = format!("memnode --listen {address} --size 64MiB --region {}", region.display());
     let _node = start(command(&file, &line)).0;
-    succeeds(&file, &format!("format --seats 16 --pages {PAGES}"));
+    succeeds(&file, &format!("format --seats 16 --lease-s 30 --pages {PAGES}"));
     assert!(!succeeds(&file, "doctor").contains("out of date"));
     gets_exactly(&connect(&old_file, "old"), &mut Vec::new(), 2 * PAGES);
 }

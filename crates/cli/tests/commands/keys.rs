@@ -103,7 +103,9 @@ fn a_refused_command_has_changed_nothing() {
 
     let before = std::fs::read(&former).unwrap();
     let for_jobs = format!("key for-jobs {}", jobs.display());
-    for line in ["server remove 1", "format --force --seats 16", "format --server 1", "key add", &for_jobs] {
+    for line in
+        ["server remove 1", "format --force --seats 16", "format --server 1", "key add", &for_jobs]
+    {
         fails(&former, line, "lacks the wardens' `operator_key`");
     }
     let format =

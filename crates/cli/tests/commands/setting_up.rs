@@ -143,7 +143,7 @@ fn no_copy_of_the_pool_file_begins_a_second_pool() {
     // The wardens record a format on another path as the same pool's, and so refuse the first region.
     drop(node);
     let node = serve("second");
-    succeeds(&copy, "format --seats 16");
+    succeeds(&copy, "format --seats 16 --lease-s 30");
     drop(node);
     let _first = serve("first");
     let grab = Client::open(&file).and_then(|it| it.grab_within(TIMEOUT / 10).map(drop));

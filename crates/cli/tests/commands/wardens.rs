@@ -534,7 +534,7 @@ fn a_large_pool_is_formatted_with_fewer_files_than_it_has_pairs_of_servers() {
     };
     let _nodes = Vec::from_iter((0..16).map(|at| start(command(&file, &node(at)))));
     let _warden = warden(&file);
-    let line = "ulimit -n 200; ulimit -Sn 20; $0 format --pages 1024 --seats 16 --pool $1 && $0 audit --pool $1";
+    let line = "ulimit -n 200; ulimit -Sn 20; $0 format --pages 1024 --seats 16 --lease-s 30 --pool $1 && $0 audit --pool $1";
     let output = std::process::Command::new("sh")
         .args(["-c", line, crate::KEELRING])
         .arg(&file)

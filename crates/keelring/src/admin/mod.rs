@@ -76,6 +76,12 @@ pub fn geometry(pool: &Pool, server: usize) -> Result<Geometry> {
     on_session(pool, server, async |conn| Ok(conn.layout.geometry))
 }
 
+/// The same, even if that format was interrupted.
+#[doc(hidden)]
+pub fn begun_geometry(pool: &Pool, server: usize) -> Result<Geometry> {
+    on_server(pool, server, protocol::format::begun_geometry)
+}
+
 /// What a server's memory node says about itself. The server need not be formatted.
 pub fn greet(pool: &Pool, server: usize) -> Result<ServerHello> {
     on_server(pool, server, async |server| Ok(server.fabric.connect().await?.server_hello()))
