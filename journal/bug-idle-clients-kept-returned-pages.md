@@ -26,3 +26,15 @@ A keeper holds its page against waiters while pages flow. It judges that by the 
 | The same, and a page that was passed on is not fetched again until pages flow. | 0.8 and 1.5 s | 3.7 and 3.9 s | 3.5 and 3.6 s |
 
 They failed because the keepers' flows end at different times, so no fixed time of doubt covers them all. None is in the tree. A real fix needs evidence of a flow that a kept page cannot give, such as a count of pages in the ring, or a ration that is left for a named waiter. Both need a new level.
+
+## A test that passed only by its seed
+
+After the fix, `batches_that_are_still_being_given_do_not_hide_a_dry_ring` gave 20.7 MB/s, against its limit of 19.5. It ran one seed of a model, so we ran eight.
+
+| Code | Seeds 1 to 8, in MB/s | Mean | Over 19.5 |
+|---|---|---|---|
+| 80dc559a | 19.3, 17.1, 19.9, 19.9, 22.1, 20.0, 20.7, 18.7 | 19.7 | 5 |
+| With the fix | 20.7, 20.2, 18.0, 18.5, 19.5, 19.1, 20.2, 16.4 | 19.1 | 3 or 4 |
+| With the fix, and without `LONG_SWEEP`, which the test guards | 25.2, 20.6, 19.8, 18.8, 20.9, 22.8, 25.3, 18.7 | 21.5 | 6 |
+
+So the fix costs nothing there, and the test could hardly tell the rule from its absence. It now judges the mean of sixteen seeds, with a limit of 20.2. The old code's mean is above the old limit, so that limit could not stay.
