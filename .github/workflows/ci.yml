@@ -39,5 +39,7 @@ jobs:
       options: --privileged --init --shm-size=8g
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # Some tests upgrade a pool of an earlier commit.
       - run: git config --global --add safe.directory "$PWD"
       - run: scripts/test ${{ matrix.step }}

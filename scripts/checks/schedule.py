@@ -50,10 +50,10 @@ class Result(NamedTuple):
 
     def __str__(self) -> str:
         figures = f"{self.began:7.0f}{self.seconds:9.0f}{self.processor_s:11.0f}{self.cores or '':>11}"
-        return f"{self.name:<56}{self.verdict:<8}{figures}".rstrip()
+        return f"{self.name:<72}{self.verdict:<8}{figures}".rstrip()
 
 
-HEADING = f"{'':<64}{'start':>7}{'seconds':>9}{'processor':>11}{'own cores':>11}"
+HEADING = f"{'':<80}{'start':>7}{'seconds':>9}{'processor':>11}{'own cores':>11}"
 
 
 class Schedule:
@@ -141,6 +141,7 @@ class Schedule:
             refusal = skips.what_is_refused()
             verdict = "FAILED" if refusal is None else "skipped"
             said += f"Tests were skipped, and this machine refuses: {'nothing' if refusal is None else refusal}\n"
+            self.log(job.name).write_text(said)
         self.results[job.name] = Result(began, job.name, verdict, seconds, usage.ru_utime + usage.ru_stime, len(own))
         cost = f"{seconds:.0f} s, with {self.results[job.name].processor_s:.0f} s of processor time"
         print(f"{said}== {job.name} {verdict} in {cost}", flush=True)

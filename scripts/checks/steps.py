@@ -5,8 +5,10 @@ it needs built and installed, and must not wait for a folder in which cargo is b
 $TARGET is cargo's folder, and $TESTS has a command for each test program, such as `lab.faults`.
 """
 
+import tomllib
 from pathlib import Path
 
+from . import ROOT
 from .schedule import Job
 
 HAS_DEVICE = any("ACTIVE" in state.read_text() for state in Path("/sys/class/infiniband").glob("*/ports/1/state"))
@@ -19,6 +21,22 @@ SPARK = f"{RELEASED} scripts/spark --no-build check"
 CASES = ("build/python", "build/cases")
 HISTORY = f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/history/run'
 PYTEST = ". target/python/venv/bin/activate; cd integrations/python; pytest --quiet -rfEs -p no:cacheprovider"
+
+
+def case_jobs(step: str, is_extra: bool) -> list[Job]:
+    """A job for each script of testing/known-issues/cases, with the needs that needs.toml gives it."""
+    folder, jobs = ROOT / "testing/known-issues", []
+    listed = tomllib.loads((folder / "needs.toml").read_text())
+    for script in sorted(folder.glob("cases/*/[!_]*.py")):
+        needs = listed["default"] | listed.pop(script.stem, {})
+        command = f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/known-issues/case {script.stem}'
+        if needs["extra"] == is_extra:
+            builds = (*CASES, *(f"build/{it}" for it in needs["builds"]))
+            jobs.append(Job(f"{step}/{script.stem}", command, needs["seconds"], builds, needs["cores"]))
+    if unmatched := listed.keys() - {"default"}:
+        raise SystemExit(f"{folder}/needs.toml names scripts that do not exist: {sorted(unmatched)}")
+    return jobs
+
 
 BUILDS = [
     # The tests would fetch these themselves, but then a download would compete with their deadlines.
@@ -34,10 +52,14 @@ BUILDS = [
     ),
     Job(
         "build/cases",
-        'scripts/apt-install iproute2 nftables fuse3 g++; BUILT="$TARGET/release" scripts/install-c "$TARGET/cases"',
+        """
+        scripts/apt-install iproute2 nftables procps fuse3 g++
+        BUILT="$TARGET/release" scripts/install-c "$TARGET/cases"
+        """,
         10,
         RELEASE,
     ),
+    Job("build/previous", "scripts/build-previous", 100),
     Job("build/rdma", "scripts/soft-roce --build; scripts/stand-in --no-build true", 250),
     Job("build/python", "rm -rf target/python/venv; scripts/python --install-only", 200),
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
@@ -94,14 +116,7 @@ SLOW = [
     Job("systemd-test", 'scripts/systemd-test "$TARGET"/package/keelring_*.deb', 300, ("build/package",)),
     Job("restore-test", f"scripts/restore-test {COMMAND_AND_LIBRARY}", 60, TIMED, 4),
     Job("known-issues", f"testing/known-issues/run {COMMAND_AND_LIBRARY}", 200, TIMED, 2),
-    Job(
-        "known-issues/cases",
-        f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/known-issues/case "$PART"',
-        40,
-        CASES,
-        2,
-        parts="testing/known-issues/case",
-    ),
+    *case_jobs("known-issues", is_extra=False),
     Job("history", f"{HISTORY} --forge --seconds 20 calm; {HISTORY} --seconds 20 faults", 130, CASES, 4),
     Job(
         "rolling",
@@ -177,3 +192,6 @@ SLOW = [
         4,
     ),
 ]
+
+# Only `scripts/test extra` runs these.
+EXTRA = case_jobs("extra", is_extra=True)

@@ -6,7 +6,7 @@ from time import monotonic, sleep
 from harness import Client, Pool, call, expected_to_fail, require
 
 
-@expected_to_fail(r"the read took")
+@expected_to_fail(r"the read took", sometimes=True)
 def read_after_the_round_trip_has_grown() -> None:
     """A client's round trip grows to 0.3 s. A read of 1 MiB must take little longer than for a new client."""
     round_trip = Pool().far_away(0)

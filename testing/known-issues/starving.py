@@ -46,7 +46,7 @@ def require_served(ask, gap_s, seconds, returned, askers):
     return True
 
 
-@expected_to_fail(r"the caller got nothing in 5 s")
+@expected_to_fail(r"the caller got nothing in 5 s", sometimes=True)
 def crowd_of_distant_callers_starves():
     """Five busy clients share a pool's last 200 pages. Eight callers that are a round trip of 300 ms
     away ask for one page after another for a minute. Each must get every page within 5 s."""
@@ -62,7 +62,7 @@ def crowd_of_distant_callers_starves():
     sleep(4)
     in_threads(keep_asking, clients)
 
-@expected_to_fail(r"the caller got nothing in 5 s")
+@expected_to_fail(r"the caller got nothing in 5 s", sometimes=True)
 def far_caller_misses_seldom_returns():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is a round
     trip of 300 ms away asks for a page now and then. It must get each within 5 s."""

@@ -28,7 +28,9 @@ def test() -> tuple[bool, str]:
             with contextlib.suppress(keelring.PoolFullError, keelring.BusyError):
                 while True:
                     held.append(hog.grab(count, timeout=2))
-        writer = pool.spawn(["dd", "if=/dev/urandom", f"of={folder}/new", "bs=1M", "count=8", "conv=fsync", "status=none"])
+        writer = pool.spawn(
+            ["dd", "if=/dev/urandom", f"of={folder}/new", "bs=1M", "count=8", "conv=fsync", "status=none"]
+        )
         time.sleep(3)
         assert writer.poll() is None, "the pool is not full"
         deleter = pool.spawn(["rm", folder / "old"])

@@ -2,7 +2,8 @@
 
 A caller asks every 2 s, and does not wait. The whole pool comes back at once, and a waiting rival gets every page.
 
-Cause: a page that is kept for a caller goes to a waiter within a second (journal/bug-kept-page-outlasted-its-caller.md).
+Cause: a page that is kept for a caller goes to a waiter within a second
+(journal/bug-kept-page-outlasted-its-caller.md).
 Control: the caller asks every 0.3 s.
 """
 

@@ -1,7 +1,7 @@
 """Promise 2: a dead client's pages are back within 5 s after its lease.
 
-A client dies together with the machines of two servers of three. The wardens have seen its end, so its pages on the third come back.
-See journal/bug-watcher-cut-off-with-a-server.md. --control silences only one.
+A client dies together with the machines of two servers of three. The wardens have seen its end, so its pages on the
+third come back. See journal/bug-watcher-cut-off-with-a-server.md. --control silences only one.
 """
 
 import time

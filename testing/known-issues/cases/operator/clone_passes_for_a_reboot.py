@@ -7,8 +7,11 @@ Cause: such a node reads just what it would read after a reboot (journal/bug-clo
 Control: the clone has another host name.
 """
 
+import shutil
+import time
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

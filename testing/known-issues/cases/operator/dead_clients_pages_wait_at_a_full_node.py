@@ -6,10 +6,14 @@ The wardens have seen its end, so it cannot be one that the node keeps waiting.
 Control: the node has enough files.
 """
 
+import os
 import resource
+import subprocess
+import sys
+import time
 
 from _holder import pages_of_the_holder, start_holder
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 CROWD = """
 import contextlib, keelring, sys, time

@@ -1,12 +1,14 @@
 """`doctor` fails if the wardens' leader cannot use a server.
 
-Two nodes swap their addresses, and the pool file is edited. The warden runs on with the old routes, so another server answers
-at each. That must not count as reaching either (journal/bug-doctor-missed-the-leaders-cut.md).
+Two nodes swap their addresses, and the pool file is edited. The warden runs on with the old routes, so another server
+answers at each. That must not count as reaching either (journal/bug-doctor-missed-the-leaders-cut.md).
 
 Control: the nodes get new addresses.
 """
 
-from _pool import *
+import time
+
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

@@ -6,8 +6,11 @@ Cause: a forgotten member might be running there (journal/bug-forgotten-member-r
 Control: the warden does not restart.
 """
 
+import signal
+import time
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

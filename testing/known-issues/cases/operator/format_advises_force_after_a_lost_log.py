@@ -3,7 +3,7 @@
 The only warden loses its disk, and an operator tries `format`. Its refusal must name `recover` for every server.
 """
 
-from _pool import *
+from _pool import Pool, main
 
 
 def test() -> tuple[bool, str]:

@@ -7,7 +7,13 @@ The wardens must know it by its connection for pleas (journal/bug-retired-key-wa
 Control: the client does not sleep.
 """
 
-from _pool import *
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+from _pool import CONTROL, Pool, main, sleep_until
 
 CLIENT = """
 import contextlib, keelring, sys, time

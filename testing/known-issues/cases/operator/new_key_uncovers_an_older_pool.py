@@ -7,8 +7,9 @@ The node cannot tell, so it needs another server or a leader. See journal/721-re
 
 --control hides a blank region.
 """
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

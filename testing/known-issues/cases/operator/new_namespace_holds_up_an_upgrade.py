@@ -7,7 +7,9 @@ Cause: nobody runs who could tell that region from a restored one (journal/bug-s
 Control: the node keeps its namespace.
 """
 
-from _pool import *
+import signal
+
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

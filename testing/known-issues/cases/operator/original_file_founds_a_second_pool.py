@@ -7,8 +7,10 @@ Cause: that format sees just what a first one sees (journal/bug-outdated-file-fo
 Control: the warden keeps its disk.
 """
 
+import shutil
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

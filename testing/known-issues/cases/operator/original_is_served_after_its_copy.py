@@ -8,12 +8,17 @@ Only the wardens know of the copy, so the node waits for them. See journal/721-r
 
 --control serves the copy in the original's namespace.
 """
+
 import shutil
-from _pool import *
+import signal
+import time
+
+from _pool import CONTROL, Pool, main
 
 
-def test():
+def test() -> tuple[bool, str]:
     import keelring
+
     pool = Pool(1, start=False)
     (volume := pool.dir / "volume").mkdir()
     pool.start_node(0, region=volume / "region"), pool.start_warden(0)
@@ -23,7 +28,9 @@ def test():
     pool.stop(pool.nodes[0], signal.SIGTERM)
     shutil.copy(volume / "region", pool.dir / "copy")
     away = volume.rename(pool.dir / "away")
-    assert pool.start_node(0, "--assume-current", region=pool.dir / "copy", prefix=() if CONTROL else ("unshare", "--ipc"))
+    assert pool.start_node(
+        0, "--assume-current", region=pool.dir / "copy", prefix=() if CONTROL else ("unshare", "--ipc")
+    )
     with keelring.Client(pool.file) as client:
         client.free_parcels(first)
     time.sleep(2)

@@ -6,7 +6,9 @@ Such regions cannot pass for those of an older pool, because no format succeeds 
 Control: the new nodes do not restart.
 """
 
-from _pool import *
+import signal
+
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

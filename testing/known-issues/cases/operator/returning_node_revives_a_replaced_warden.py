@@ -7,7 +7,9 @@ Each list has an epoch. See journal/880-a-fixed-list-of-wardens.md.
 Control: the node keeps running.
 """
 
-from _pool import *
+import signal
+
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

@@ -1,13 +1,16 @@
 """A list is complete, or comes with an error.
 
-The warden's file system goes back to a snapshot, and the only server loses its memory. Nothing tells the warden that from a
-power cut at the time of the snapshot (journal/bug-restored-log-passed-for-current.md). A member that has kept running must
-still get an error, and never an empty group.
+The warden's file system goes back to a snapshot, and the only server loses its memory. Nothing tells the warden that
+from a power cut at the time of the snapshot (journal/bug-restored-log-passed-for-current.md). A member that has kept
+running must still get an error, and never an empty group.
 
 --control keeps the log.
 """
+
+import os
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:

@@ -7,9 +7,12 @@ See journal/720-regions-only-in-memory.md.
 Control: the devices are not rolled back.
 """
 
+import signal
+import time
+
 import keelring
 from _disk import Disk
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

@@ -6,7 +6,7 @@ Cause: the file and the new map name that machine by different addresses (journa
 Control: the pool is not made anew.
 """
 
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

@@ -6,8 +6,9 @@ They could vouch for each other, so `server remove` cannot take them one at a ti
 
 --control loses one.
 """
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:

@@ -7,7 +7,7 @@ Control: all servers run.
 """
 
 from _crash import crash_a_job, has_ended
-from _pool import *
+from _pool import Pool, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

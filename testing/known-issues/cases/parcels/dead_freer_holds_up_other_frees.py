@@ -6,7 +6,10 @@ A claim is undone only once its seat is fenced, and a killed client's lease expi
 Control: the client is killed after its frees.
 """
 
-from _pool import *
+import sys
+import time
+
+from _pool import Pool, attempt, main
 
 FREER = """
 import keelring, sys, time

@@ -6,7 +6,8 @@ Cause: the index of moved pairs must lie in two racks (mover/round.rs, `is_store
 Control: server 1 has room.
 """
 
-from _pool import *
+import keelring
+from _pool import Pool, attempt, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

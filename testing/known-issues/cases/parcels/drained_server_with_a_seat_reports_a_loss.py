@@ -1,11 +1,14 @@
 """Promise 7: a drain loses no parcel, so the reboot of a drained server makes no group `PartlyLost`.
 
-A server is drained of all parcels while a client still holds a page there, and then reboots. The group's list must work.
+A server is drained of all parcels while a client still holds a page there, and then reboots. The group's list must
+work.
 
 Control: that client closes before the drain.
 """
 
-from _pool import *
+import time
+
+from _pool import Pool, attempt, main, until
 
 
 def trial(control: bool) -> tuple[bool, str]:

@@ -1,11 +1,15 @@
 """An error is true: a pool with an empty server is not full.
 
-A `one_server` writer leaves a draining server, while one of the others is nearly full. It must choose one with room for all its bytes.
+A `one_server` writer leaves a draining server, while one of the others is nearly full. It must choose one with room for
+all its bytes.
 
 Control: no server is nearly full.
 """
 
-from _pool import *
+import time
+
+import keelring
+from _pool import Pool, attempt, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

@@ -1,11 +1,15 @@
 """`Gone` is final.
 
-One root of a pair has a damaged nonce, and is replaced. The pair is freed, and reads must say so after the warden's restart too.
+One root of a pair has a damaged nonce, and is replaced. The pair is freed, and reads must say so after the warden's
+restart too.
 
 Control: the warden keeps running.
 """
 
-from _pool import *
+import time
+
+import keelring
+from _pool import Pool, attempt, main, until
 
 KEY = b"the key of a damaged root"
 NONCE_BEFORE_KEY = 66

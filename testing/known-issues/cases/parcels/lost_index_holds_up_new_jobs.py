@@ -7,7 +7,10 @@ Cause: the index of the moved parts is lost, and its rebuild waits for every ser
 Control: no server was silent before the cut.
 """
 
-from _pool import *
+import signal
+import time
+
+from _pool import Pool, attempt, main, until
 
 
 def trial(control: bool) -> tuple[bool, str]:
@@ -18,7 +21,11 @@ def trial(control: bool) -> tuple[bool, str]:
         if not control:
             pool.nodes[server].send_signal(signal.SIGSTOP)
             time.sleep(3)
-            until(lambda: all(it["copies_are_counted"] and not it["lacking_a_copy"] for it in pool.status()["groups"]), 60, "the repair")
+            until(
+                lambda: all(it["copies_are_counted"] and not it["lacking_a_copy"] for it in pool.status()["groups"]),
+                60,
+                "the repair",
+            )
             pool.nodes[server].send_signal(signal.SIGCONT)
     pool.kill_warden(0)
     pool.kill(away := (server + 1) % 4)

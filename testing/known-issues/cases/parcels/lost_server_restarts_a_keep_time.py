@@ -6,8 +6,10 @@ That server's count of members' comebacks is lost with it, but a member that has
 Control: no server reboots.
 """
 
+import time
+
 from _crash import crash_a_job, has_ended
-from _pool import *
+from _pool import Pool, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

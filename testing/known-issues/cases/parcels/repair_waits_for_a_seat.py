@@ -1,14 +1,15 @@
 """Promise 7: a second copy is back within 60 s, while there is room.
 
-The leader seals copies through a seat, so `format` must keep one for the wardens even in a region that is full of pages.
-A client has the only other seat, and the copy must be restored all the same.
+The leader seals copies through a seat, so `format` must keep one for the wardens even in a region that is full of
+pages. A client has the only other seat, and the copy must be restored all the same.
 
 Control: the servers have room to spare.
 """
 
 import bisect
+import time
 
-from _pool import *
+from _pool import Pool, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

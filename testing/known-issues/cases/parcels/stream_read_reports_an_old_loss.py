@@ -1,12 +1,15 @@
 """Promise 7: a stream with two copies outlives any one server, and can be read meanwhile.
 
-One server of two reboots, and the stream's copies there are restored. Then the other dies. The next read must give the bytes,
-although no call has reported the lease that the reboot has cost.
+One server of two reboots, and the stream's copies there are restored. Then the other dies. The next read must give the
+bytes, although no call has reported the lease that the reboot has cost.
 
 Control: another call has had that notice.
 """
 
-from _pool import *
+import time
+
+import keelring
+from _pool import Pool, attempt, content, main
 
 SIZE = 8 << 20
 

@@ -5,7 +5,10 @@ The warden dies, and a client of a team keeps putting parcels. It must count the
 Control: the warden runs.
 """
 
-from _pool import *
+import time
+
+import keelring
+from _pool import Pool, attempt, main
 
 
 def trial(control: bool) -> tuple[bool, str]:

@@ -1,11 +1,14 @@
 """An error is true: a team that holds nothing is not at its limit.
 
-A team fills its limit. The warden and one server die, and the team returns all its pages. Its grabs must be served again.
+A team fills its limit. The warden and one server die, and the team returns all its pages. Its grabs must be served
+again.
 
 Control: only the warden dies.
 """
 
-from _pool import *
+import time
+
+from _pool import Pool, attempt, main, until
 
 
 def trial(control: bool) -> tuple[bool, str]:

@@ -1,0 +1,49 @@
+"""Promise: a flipped bit in the allocator's own records gives no page two holders, and `audit --repair`
+recovers only the pages of records that fail their checks.
+
+Symptom: a server has had one group, whose parcels have made its table grow. One bit flips in its count of used places.
+`audit` then reports missing pages, and advises `audit --repair`. That puts the pages of intact parcels into the ring,
+and calls the server sound. The parcels can still be read. When their group is closed, their pages enter the ring again,
+and two running clients overwrite each other's pages with no error.
+
+Cause: the count has no parity bit, and the audit skips the table's extensions if it is zero
+(crates/protocol/src/admin/audit.rs, `read_all_slots`). The repair frees whatever the audit has not found.
+
+Control: no bit flips.
+"""
+
+import time
+
+import keelring
+from _data import Holder, attempt, put, read
+from _pool import CONTROL, Pool, main, note
+from _region import Region
+
+
+def test() -> tuple[bool, str]:
+    pool = Pool(1, size="64MiB", flags=("--seats", 16))
+    with keelring.Client(pool.file, name="job") as job:
+        parcels = put(job.join_group("nightly", keep=3000), 2000, 1000)
+    region = Region(pool.dir / "region0")
+    if region.word(region.places_used) != 1:
+        raise RuntimeError("the count of used places is not where it was")
+    if not CONTROL:
+        region.flip(region.places_used, 0)
+    time.sleep(2)
+    pool.tell("audit")
+    pool.tell("audit", "--repair")
+    with keelring.Client(pool.file, name="job") as job:
+        note("reads:", {read(job, *it) for it in parcels.items()})
+        note("close:", attempt(job.join_group("nightly", keep=3000).close, timeout=10))
+    time.sleep(2)
+    first, second = Holder(pool, "a"), Holder(pool, "b")
+    held = [first.ask(f"fill {region.pages - 1000}"), second.ask(f"fill {2 * region.pages}")]
+    foreign = first.ask("check") + second.ask("check")
+    seen = (
+        f"two clients hold {held[0]} and {held[1]} of {region.pages} pages, and {foreign} of those have the other's "
+        "bytes"
+    )
+    return foreign > 0 or sum(held) > region.pages, seen
+
+
+main(test)

@@ -1,0 +1,45 @@
+"""If the overflow path cannot be written, outputs stay in files and the job goes on. It needs credentials "as for any
+data of the job".
+
+Symptom: a job sets its store's key in `sc.hadoopConfiguration`, and writes its result to the bucket that also has the
+overflow. The overflow is refused, and then the job's own write fails with 403. Without the overflow, the job succeeds.
+
+Cause: `Overflow.files` makes its client from `spark.hadoop.*` alone, by `Path.getFileSystem`. Hadoop caches that client
+by scheme, bucket and user, and ignores the settings of later callers. So the job's tasks get the client without the
+key.
+
+The control leaves `spark.keelring.overflow` out.
+"""
+
+import _pool
+import _spark
+import _store
+
+JOB = """
+spark = start("local-cluster[1,1,1024]")
+spark.sparkContext._jsc.hadoopConfiguration().set("fs.store.key", "secret")
+try:
+    spark.range(0, 40000, 1, 2).repartition(2).write.csv(f"store://bucket{DIR}/result")
+    report("")
+except Exception as error:
+    report(next((line.strip() for line in str(error).splitlines() if "403" in line), "?" + str(error)[:2000]))
+spark.stop()
+"""
+
+
+def test() -> tuple[bool, str]:
+    with _pool.Pool(1, "32MiB") as pool:
+        _store.full_pool(pool)
+        store, settings = _store.build_store(pool)
+        settings |= _store.on_class_path(_spark.JAR, store)
+        if not _pool.CONTROL:
+            settings["spark.keelring.overflow"] = f"store://bucket{pool.dir}/shuffles"
+        with _store.Job(pool, settings, JOB) as job:
+            failure = job.report()
+        assert not failure.startswith("?"), failure
+        if failure:
+            return True, "the job's own write failed: " + failure.replace(str(pool.dir), "")[-170:]
+        return False, "the job wrote its result"
+
+
+_pool.main(test)
