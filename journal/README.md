@@ -471,7 +471,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues) and on [the page of known issues](../docs/known-issues.md).
+The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
 - [A blank stand-in shut the real region out](bug-stand-in-shut-the-region-out.md)
 - [A client that was out of files lost its pages to a node's pause](bug-out-of-files-at-a-node-pause.md)

@@ -26,7 +26,7 @@ The last column names other checks, chiefly where the history check has no rule.
 | A refusal is an explicit `Empty` or `Busy`. | `odd_error` | |
 | A grab gives no wrong page, even from a nearly empty ring. | `wrong_page`*, `double_hold` | Lab's `nearly_empty`. |
 | `Empty` is true, for every reachable server. | `false_empty`*, on up to 36 servers; `false_full` | Lab. |
-| **4.** A returned page can be grabbed within 1 s. | `late_return`*, which allows 2 s beside other askers | Lab, outsider. Distant clients have [known issues](../../docs/known-issues.md). |
+| **4.** A returned page can be grabbed within 1 s. | `late_return`*, which allows 2 s beside other askers | Lab, outsider. Distant clients have [known issues](../../README.md#known-issues). |
 | A client that stops in mid-claim stalls nobody. | `late_return`*, if a fault happens to strike there | Lab's `stalled_claimer` aims at it. |
 | A confirmed return holds whatever becomes of the returner. | None, since the returner's death excuses lateness. | The outsider's trial `reuse`. |
 | For 1 s after it, the returner takes nothing from the ring. | None | The same trial, by its effect. |

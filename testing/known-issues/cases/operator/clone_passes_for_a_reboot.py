@@ -29,7 +29,7 @@ def test() -> tuple[bool, str]:
             return client.join_group("job", keep=600).put(b"rows")
 
     start("original"), pool.start_warden(0)
-    pool.must("format", "--seats", 16), pool.await_wardens(1)
+    pool.must("format", "--seats", 16, "--lease-s", 30), pool.await_wardens(1)
     parcels = [put()]
     pool.stop(pool.nodes[0])
     away = volume.rename(pool.dir / "away")

@@ -23,7 +23,7 @@ def test() -> tuple[bool, str]:
 
     for name in ["real"] if CONTROL else ["hidden", "real"]:
         serve(name), pool.start_warden(0)
-        pool.must("format", "--seats", 64)
+        pool.must("format", "--seats", 64, "--lease-s", 30)
         pool.stop(pool.nodes[0]), pool.stop(pool.wardens[0]), pool.wipe_warden(0)
         volume.rename(pool.dir / name)
         if name == "hidden":

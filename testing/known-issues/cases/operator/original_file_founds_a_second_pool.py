@@ -27,7 +27,7 @@ def test() -> tuple[bool, str]:
     if not CONTROL:
         pool.wipe_warden(0)
     pool.wipe(0), pool.start_node(0), pool.start_warden(0)
-    code, said = pool.run("format", "--seats", 16)
+    code, said = pool.run("format", "--seats", 16, "--lease-s", 30)
     if code:
         return False, said
     pool.await_wardens(1)

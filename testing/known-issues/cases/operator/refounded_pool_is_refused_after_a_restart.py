@@ -23,10 +23,10 @@ def test() -> tuple[bool, str]:
     pool.must("limit", 7)
     pool.wardens[0].send_signal(signal.SIGSTOP)
     restart()
-    if pool.run("format", "--seats", 64, "--force")[0] == 0:
+    if pool.run("format", "--seats", 64, "--lease-s", 30, "--force")[0] == 0:
         return True, "a format has succeeded without the warden"
     pool.wardens[0].send_signal(signal.SIGCONT)
-    pool.must("format", "--seats", 64, "--force")
+    pool.must("format", "--seats", 64, "--lease-s", 30, "--force")
     pool.wardens[0].send_signal(signal.SIGSTOP)
     if not CONTROL:
         restart()

@@ -24,7 +24,7 @@ def test() -> tuple[bool, str]:
         for node in range(3):
             pool.stop(pool.nodes[node]), pool.wipe(node), pool.start_node(node)
         pool.wipe_warden(0), pool.start_warden(0)
-        pool.must("format", "--seats", 64)
+        pool.must("format", "--seats", 64, "--lease-s", 30)
         pool.stop(pool.wardens[0])
     move()
     is_ignored = "unreachable" in pool.run("status")[1]

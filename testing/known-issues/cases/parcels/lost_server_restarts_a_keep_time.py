@@ -21,7 +21,7 @@ def trial(control: bool) -> tuple[bool, str]:
     time.sleep(8)
     if not control:
         pool.reboot(0)
-        pool.run("format", "--server", 0, "--seats", 32)
+        pool.run("format", "--server", 0, "--seats", 32, "--lease-s", 4)
     if has_ended(pool, 17):
         return False, "the group has ended"
     return True, "the group is still there after 40 s"
