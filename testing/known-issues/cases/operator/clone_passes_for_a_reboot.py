@@ -7,8 +7,11 @@ Cause: such a node reads just what it would read after a reboot (journal/bug-clo
 Control: the clone has another host name.
 """
 
+import shutil
+import time
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:
@@ -26,7 +29,7 @@ def test() -> tuple[bool, str]:
             return client.join_group("job", keep=600).put(b"rows")
 
     start("original"), pool.start_warden(0)
-    pool.must("format", "--seats", 16), pool.await_wardens(1)
+    pool.must("format", "--seats", 16, "--lease-s", 30), pool.await_wardens(1)
     parcels = [put()]
     pool.stop(pool.nodes[0])
     away = volume.rename(pool.dir / "away")

@@ -7,8 +7,9 @@ The node cannot tell, so it needs another server or a leader. See journal/721-re
 
 --control hides a blank region.
 """
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:
@@ -22,7 +23,7 @@ def test() -> tuple[bool, str]:
 
     for name in ["real"] if CONTROL else ["hidden", "real"]:
         serve(name), pool.start_warden(0)
-        pool.must("format", "--seats", 64)
+        pool.must("format", "--seats", 64, "--lease-s", 30)
         pool.stop(pool.nodes[0]), pool.stop(pool.wardens[0]), pool.wipe_warden(0)
         volume.rename(pool.dir / name)
         if name == "hidden":

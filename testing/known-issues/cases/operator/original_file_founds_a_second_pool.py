@@ -7,8 +7,10 @@ Cause: that format sees just what a first one sees (journal/bug-outdated-file-fo
 Control: the warden keeps its disk.
 """
 
+import shutil
+
 import keelring
-from _pool import *
+from _pool import CONTROL, Pool, main, sleep_until
 
 
 def test() -> tuple[bool, str]:
@@ -25,7 +27,7 @@ def test() -> tuple[bool, str]:
     if not CONTROL:
         pool.wipe_warden(0)
     pool.wipe(0), pool.start_node(0), pool.start_warden(0)
-    code, said = pool.run("format", "--seats", 16)
+    code, said = pool.run("format", "--seats", 16, "--lease-s", 30)
     if code:
         return False, said
     pool.await_wardens(1)
