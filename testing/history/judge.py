@@ -416,21 +416,7 @@ class Judge:
                     ("risen_after_close", p["join"]["closed"]),
                     ("risen_after_gone", p["gone"]),
                 ):
-                    self.verdict(
-                        name,
-                        end and end["t1"] < c["t0"],
-                        lambda: end["op"] == "close" and self.behind_a_cut(c),
-                        put,
-                        end,
-                        c,
-                    )
-
-    def behind_a_cut(self, c: Record) -> bool:
-        """The client is cut off together with a server, which so cannot have heard of a close."""
-        return any(
-            f["kind"] == "link" and c["c"].split("-")[0] in f["hosts"] and "op" in f["others"]
-            for f in self.own(c, c["t0"] - 1.5, c["t1"])
-        )
+                    self.verdict(name, end and end["t1"] < c["t0"], None, put, end, c)
 
     def may_be_lost(self, p: Record, t1: float) -> object:
         put = p["put"]

@@ -10,13 +10,14 @@ use keelring_verbs::WorkList;
 use super::Leader;
 use super::presence::PERIOD;
 use super::shares::Post;
+use crate::state::State;
 use crate::state::groups::{Group, Groups};
 use keelring_protocol::base::timing::{PAUSE, RECONNECT, TICK};
 use keelring_protocol::client::parcels::{read_place, write_label};
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, GroupId, GroupState};
 use keelring_protocol::map::groups::{
-    Attendance, Attended, Change, Entered, GROUPS_MAX, GroupRecord, Records, Share, Stay,
+    Attendance, Attended, Change, Entered, GROUPS_MAX, GroupRecord, Records, Share, Stay, Tick,
 };
 use keelring_protocol::map::{Command, Order};
 use keelring_protocol::{Branch, Connection, Event, Fault, planted};
@@ -79,10 +80,17 @@ impl Leader {
 
     /// Commits who is present, how much time has passed and what teams hold, until the warden is deposed.
     pub(super) async fn keep_time(&self) -> Deposed {
-        let since = self.now();
+        let (since, mut unfinished) = (self.now(), None);
         loop {
             // The scans leave at the start of each period.
-            self.sleep(PERIOD).await;
+            let start = self.around.runtime.next_tick(self.now(), PERIOD);
+            while let Some(seen) = unfinished.filter(|_| self.now() < start) {
+                match self.commit_tick(Tick { seen, ..Tick::default() }).await {
+                    Ok(rest) => unfinished = rest,
+                    Err(deposed) => return deposed,
+                }
+            }
+            self.around.runtime.sleep_until(start).await;
             self.around.runtime.sleep_until(self.now() + PERIOD / 4).await;
             // A count that lacks the slower servers would let a team have too much.
             if self.now() > since + 2 * PERIOD
@@ -97,17 +105,23 @@ impl Leader {
             let tick = self.read_groups(|groups| {
                 self.presence.borrow_mut().tick(groups, &map, &self.around.has_ended, since, now)
             });
-            let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
-                continue;
-            };
-            if let Err(deposed) = self.change_groups(Change::Tick(tick)).await {
-                return deposed;
-            }
-            if self.read_groups(|it| it.living().len() < before) {
-                self.around.runtime.report(Event::Took(Branch::GroupExpired));
-                self.posts.borrow().values().for_each(|post| post.work.notify());
+            let Some(tick) = tick else { continue };
+            match self.commit_tick(tick).await {
+                Ok(rest) => unfinished = rest,
+                Err(deposed) => return deposed,
             }
         }
+    }
+
+    /// Gives what the tick has seen, if it has left work for another.
+    async fn commit_tick(&self, tick: Tick) -> Result<Option<u64>, Deposed> {
+        let (seen, before) = (tick.seen, self.read_groups(|it| it.living().len()));
+        let has_more = self.log.decide(|state| state.tick(tick)).await?;
+        if self.read_groups(|it| it.living().len() < before) {
+            self.around.runtime.report(Event::Took(Branch::GroupExpired));
+            self.posts.borrow().values().for_each(|post| post.work.notify());
+        }
+        Ok(has_more.then_some(seen))
     }
 
     pub(super) async fn attend_to(&self, attendance: Attendance) -> Result<Attended, Deposed> {
@@ -115,6 +129,11 @@ impl Leader {
         let seen_on = self.presence.borrow_mut().hear((id, attendance.call), self.now());
         self.await_rebuilding().await?;
 
+        // A crash here leaves a client that has left only some groups, and that asks again or becomes absent.
+        while self.read_groups(|it| it.leaves_many(&attendance)) {
+            self.log.await_room(State::ROWS_AT_ONCE).await;
+            self.log.decide(|state| state.leave_ahead(&attendance)).await?;
+        }
         let is_new = self
             .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket));
         if is_new {

@@ -16,6 +16,8 @@ pub(super) struct Log {
     /// How many decisions have been made, and how many of those are committed.
     decided: Cell<u64>,
     committed: Cell<u64>,
+    /// How many rows the large decisions have put into the next batch.
+    load: Cell<usize>,
     has_failed: Cell<bool>,
     has_news: Notify,
     progress: Bell,
@@ -33,8 +35,8 @@ impl Drop for Writer<'_> {
 
 impl Log {
     pub fn new(state: State) -> Log {
-        let (decided, committed, has_failed, has_news, progress) = Default::default();
-        Log { draft: state.into(), decided, committed, has_failed, has_news, progress }
+        let (decided, committed, load, has_failed, has_news, progress) = Default::default();
+        Log { draft: state.into(), decided, committed, load, has_failed, has_news, progress }
     }
 
     /// Makes a decision, and gives its outcome once that is committed.
@@ -47,11 +49,20 @@ impl Log {
         is_committed().then_some(outcome).ok_or(Deposed)
     }
 
+    /// Waits until the next batch can take a decision that changes so many rows. That must follow at once.
+    pub async fn await_room(&self, rows: usize) {
+        self.progress
+            .until(|| self.load.get() < State::ROWS_AT_ONCE || self.has_failed.get())
+            .await;
+        self.load.update(|it| it + rows);
+    }
+
     /// Commits the decisions, until that fails.
     pub async fn write(&self, leadership: &dyn Leadership<State>) -> Deposed {
         let _writer = Writer(self);
         loop {
             self.has_news.notified().await;
+            self.load.set(0);
             let (decided, batch) = (self.decided.get(), self.draft.borrow_mut().take_changes());
             if leadership.commit(batch).await != Ok(true) {
                 return Deposed;

@@ -17,6 +17,7 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 use super::Leader;
 use super::bell::Bell;
 use super::presence::PERIOD;
+use crate::state::State;
 use crate::state::groups::Groups;
 use keelring_protocol::base::notify::Notify;
 use keelring_protocol::base::timing::{RECONNECT, TICK};
@@ -193,7 +194,9 @@ impl Leader {
                 }
                 // A crash here leaves free places that the next leader finds so.
                 let groups = Vec::from_iter(reached(Progress::Done));
-                if !groups.is_empty() {
+                let rows_each = self.read_groups(Groups::rows_of_an_end);
+                for groups in groups.chunks(State::ROWS_AT_ONCE / rows_each).map(Vec::from) {
+                    self.log.await_room(rows_each * groups.len()).await;
                     self.change_groups(Change::Collected { server, groups }).await?;
                 }
             }

@@ -9,7 +9,7 @@ use keelring_protocol::client::parcels::{
     Denial, Failure, Manifest, Member, ParcelError, Reads, Remote, Span,
 };
 use keelring_protocol::client::transfer::{Delay, Job};
-use keelring_protocol::layout::{Forwardings, Layout, PAGE_SIZE};
+use keelring_protocol::layout::{Forwardings, GroupId, Layout, PAGE_SIZE};
 use keelring_protocol::{Runtime, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
@@ -276,6 +276,10 @@ impl Remote for Shipper {
 
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
         self.0[0].parcels.expect_current(denial).await
+    }
+
+    async fn group_lives(&self, group: GroupId) -> Result<bool, Failure> {
+        self.0[0].parcels.group_lives(group, self.0[0].process.now() + ms(2_000)).await
     }
 
     async fn layout(&self, server: usize) -> Result<Layout, Failure> {

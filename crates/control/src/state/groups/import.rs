@@ -1,4 +1,7 @@
 //! The groups of a pool that has just been upgraded. Their jobs have been stopped, so none has members.
+//!
+//! The wardens get the groups before the upgrade has ended, and an operator may need hours to finish one that was
+//! interrupted. So no keep time of theirs begins until the leader has met every server that is still in the pool.
 
 #![expect(missing_docs, reason = "`Group` and `Groups` document the fields")]
 
@@ -7,12 +10,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Exposure, Group, Groups, Left, millis};
+use super::{Exposure, Group, Groups, Left, Time, millis};
+use crate::state::State;
 use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 use keelring_protocol::planted;
 
 /// For so long keep times stand still, so that the jobs can return.
-const GRACE: Duration = Duration::from_secs(30);
+fn grace() -> Time {
+    if planted!("upgrade-gives-no-grace") { 0 } else { millis(Duration::from_secs(30)) }
+}
+
+/// No tick has seen this change, so none begins such a group's keep time. Nor does a cold start.
+const IN_THE_UPGRADE: Left = Left::Lately(u64::MAX);
 
 #[derive(Serialize, Deserialize)]
 pub struct ImportedGroups {
@@ -36,10 +45,30 @@ pub struct ImportedGroup {
     pub exposure: Exposure,
 }
 
+impl State {
+    pub(super) fn has_met_every_server(&self) -> bool {
+        let is_awaited = |at| self.map.latest_format_id(at).is_some() && self.run(at).is_none();
+        !self.map.members().any(is_awaited) || planted!("keep-times-run-in-an-upgrade")
+    }
+}
+
+impl Group {
+    pub(super) fn awaits_the_upgrade(&self) -> bool {
+        self.left == IN_THE_UPGRADE
+    }
+}
+
 impl Groups {
+    /// Has the keep times of some imported groups begin after a whole grace. Call this right after a tick.
+    pub(super) fn end_the_upgrade(&mut self) {
+        let left = Left::At(self.now.clock + (grace() - self.now.grace).max(0));
+        let waiting = self.living.select(Group::awaits_the_upgrade).take(State::ROWS_AT_ONCE);
+        waiting.for_each(|(_, group)| group.left = left);
+    }
+
     pub(in crate::state) fn import(&mut self, all: ImportedGroups) {
         (self.now.serial, self.now.decided) = (all.serial + 1, all.serial + 1);
-        self.now.grace = if planted!("upgrade-gives-no-grace") { 0 } else { millis(GRACE) };
+        self.now.grace = grace();
         (*self.outdated_groups, *self.forgotten_loss) = (all.outdated_groups, all.forgotten_loss);
         for (id, ImportedGroup { label, has_name, shares, lost_on, exposure }) in all.living {
             match has_name {
@@ -47,7 +76,7 @@ impl Groups {
                 false => _ = self.shadowed.insert(id),
             }
             shares.iter().for_each(|(&server, &place)| _ = self.taken.insert((server, place), id));
-            let (members, left) = (BTreeSet::new(), Left::Lately(all.serial));
+            let (members, left) = (BTreeSet::new(), IN_THE_UPGRADE);
             let first_keep = Default::default();
             let group = Group { label, members, shares, lost_on, exposure, left, first_keep };
             self.living.insert(id, group);

@@ -7,7 +7,7 @@ use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Delay;
-use keelring_protocol::layout::{Forwardings, Layout};
+use keelring_protocol::layout::{Forwardings, GroupId, Layout};
 use keelring_protocol::{Instant, ServerId, ServerSet, planted};
 use keelring_verbs::channel::{Direction, Extent};
 
@@ -122,6 +122,13 @@ impl Remote for ChannelReader<'_> {
             _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
         });
         Ok(answer??)
+    }
+
+    async fn group_lives(&self, group: GroupId) -> Result<bool, Failure> {
+        let until = self.answer_by();
+        self.shared
+            .calls
+            .run_until(until, async move |at| at.parcels.group_lives(group, until).await)?
     }
 
     async fn layout(&self, server: usize) -> Attempt<Layout> {

@@ -8,13 +8,16 @@
 //!
 //! A freer also needs the *stray* roots, which the wardens have replaced and not yet freed. So no root outlasts a
 //! confirmed free, and a reader may use one that it has found by a map or an index of any age.
+//!
+//! A part is gone only if each copy, and each stray of a root, is marked or missing. No step undoes either. A freer's
+//! claim proves nothing, because it is withdrawn if its commit does not follow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::index::look_up;
 use super::remote::{
-    Denial, FoundPart, Lack, Outcomes, Premise, Remote, Sought, Source, Span, Wanted, layout_of,
+    Denial, FoundPart, Lack, Outcomes, Premise, Remote, Sought, Source, Wanted, layout_of,
     read_parts,
 };
 use super::{Failure, ParcelError};
@@ -38,6 +41,8 @@ pub(super) struct Finding {
     pub found: Vec<FoundPart>,
     /// The copies that were not read, with the best one last.
     pub unread: Wanted,
+    /// The strays of a root, which a reader never uses.
+    strays: Vec<Sought>,
     lacks: Vec<(Sought, Lack)>,
     failure: Option<Failure>,
 }
@@ -148,15 +153,17 @@ impl<'a, R: Remote> Lookup<'a, R> {
                 !failures.contains_key(&copy.name.forwarding)
                     || may_guess && !self.may_be_stray(copy, copies.len())
             });
-            let needs_strays = goal == Goal::All && !planted!("free-leaves-a-stray");
-            for root in copies.iter().filter(|it| needs_strays && it.name.piece == Name::ROOT) {
+            for root in copies.iter().filter(|it| it.name.piece == Name::ROOT) {
                 if self.may_be_stray(root, copies.len()) && !it.unread.contains(root) {
-                    it.unread.push(*root);
+                    it.strays.push(*root);
                 }
                 let moved_parts =
                     strays.get(&root.name).filter(|_| !planted!("free-leaves-a-stray-moved-part"));
-                it.unread
+                it.strays
                     .extend(moved_parts.into_iter().flatten().map(|&at| as_moved_part(*root, at)));
+            }
+            if goal == Goal::All && !planted!("free-leaves-a-stray") {
+                it.unread.extend(it.strays.drain(..));
             }
         }
         Ok(())
@@ -196,32 +203,48 @@ impl<'a, R: Remote> Lookup<'a, R> {
             };
             self.read(&mut findings, goal, count).await?;
         }
+        if goal == Goal::Whole {
+            self.rule_out_strays(&mut findings).await?;
+        }
         // The READs may have waited for a session with a later format, under which the parts do exist.
         if !self.confirm(&mut findings, wanted, goal).await? {
             return Box::pin(self.find(wanted, goal)).await;
         }
-        // A free that has failed may have missed a stray, which a reader with an older map can still use.
-        for (it, copies) in findings.iter_mut().zip(wanted).filter(|_| goal == Goal::Whole) {
-            let is_marked = !it.found.is_empty() && !it.has(goal) && it.failure.is_none();
-            let has_strays = |copy| self.forwarding(copy).is_some_and(|it| it.has_strays);
-            if is_marked && copies.iter().any(has_strays) && !planted!("marks-outweigh-a-stray") {
-                it.failure = match Box::pin(self.find(std::slice::from_ref(copies), Goal::All))
-                    .await?
-                    .remove(0)
-                {
-                    Ok(all) => all.found.iter().any(FoundPart::is_whole).then_some(Failure::MOVING),
-                    Err(why) => Some(why),
-                };
-            }
-        }
         let conclude = |mut it: Finding| {
             let corrupt = it.lacks.iter().find(|(_, lack)| lack.is_corrupt);
             let damage = corrupt.map(|(at, _)| ParcelError::Corrupt { server: at.server() }.into());
-            let failure = it.failure.or(damage).filter(|_| !it.has(goal));
+            let is_claimed = goal == Goal::Whole && it.found.iter().any(FoundPart::may_stay);
+            let claim = is_claimed.then_some(Failure::MOVING);
+            let failure = it.failure.or(claim).or(damage).filter(|_| !it.has(goal));
             it.found.retain(|copy| goal == Goal::All || copy.is_whole());
             failure.map_or(Ok(it), Err)
         };
         Ok(findings.into_iter().map(conclude).collect())
+    }
+
+    /// Lets no root count as gone while a reader with an older map could use a stray. A free that has failed may have
+    /// missed one, and a group ends last on the servers that are silent.
+    async fn rule_out_strays(&self, findings: &mut [Finding]) -> Result<(), R::Error> {
+        let is_in_doubt = |it: &&mut Finding| {
+            let is_overlooked = match it.found.is_empty() {
+                true => planted!("end-outweighs-a-stray"),
+                false => planted!("marks-outweigh-a-stray"),
+            };
+            !it.strays.is_empty() && !it.has(Goal::Whole) && it.failure.is_none() && !is_overlooked
+        };
+        let doubtful = Vec::from_iter(findings.iter_mut().filter(is_in_doubt));
+        let start =
+            |it: &&mut Finding| Finding { unread: it.strays[..].into(), ..Finding::default() };
+        let mut strays = Vec::from_iter(doubtful.iter().map(start));
+        self.read(&mut strays, Goal::All, |it| it.unread.len()).await?;
+        for (it, Finding { found, lacks, failure, .. }) in doubtful.into_iter().zip(strays) {
+            it.failure =
+                failure.or(found.iter().any(FoundPart::may_stay).then_some(Failure::MOVING));
+            // Nobody can read a damaged stray.
+            let missing = |(at, lack)| (at, Lack { is_corrupt: false, ..lack });
+            it.lacks.extend(lacks.into_iter().map(missing));
+        }
+        Ok(())
     }
 
     /// Reads so many more copies of each part as `count` says, in one round trip.
@@ -280,9 +303,8 @@ impl<'a, R: Remote> Lookup<'a, R> {
         if doubted.is_empty() || copy.is_moved_part || copy.name.piece != Name::ROOT {
             return Ok(false);
         }
-        let (address, mut word) = (found.layout.group_word(found.stamp.group()), [0; 8]);
-        Box::pin(self.remote.read(&[Span { server: copy.server(), address, len: 8 }], &mut word))
-            .await?;
+        let mut word = [0; 8];
+        Box::pin(self.remote.read(&[found.share_word()], &mut word)).await?;
         let copies = found.part.pair.map_or(Copies::One, |_| Copies::Two);
         Ok(doubted.contains(&(ShareWord::from_word(u64::from_le_bytes(word)).group, copies)))
     }

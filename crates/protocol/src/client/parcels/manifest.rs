@@ -15,6 +15,7 @@
 //! The root is what makes a parcel exist. Once a group has ended on the root's server, no free can
 //! find the parts on other servers, and those parts may outlast a free that has succeeded.
 
+mod holes;
 mod reading;
 
 use std::collections::btree_map::Entry;
@@ -27,7 +28,7 @@ use super::lookup::{Finding, Goal, Lookup};
 use super::remote::{FoundPart, LEVELS_MAX, Outcomes, Remote, Sought, Span, layout_of, prepare};
 use super::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
-use crate::layout::{Forwardings, Link, Name, PAGE_SIZE, Slot, Spot};
+use crate::layout::{Forwardings, Link, Name, PAGE_SIZE, Spot};
 use crate::{ServerSet, planted};
 use reading::{Damaged, Reading};
 
@@ -108,6 +109,7 @@ impl Manifest {
         let mut trees: Vec<Result<Vec<_>, Failure>> =
             references.iter().map(|_| Ok(Vec::new())).collect();
         let mut wanted = Vec::from_iter(references.iter().map(Sought::roots).enumerate());
+        let mut with_holes = Vec::new();
         for level in 0.. {
             for (tree, at) in wanted.iter().filter(|_| level == LEVELS_MAX) {
                 trees[*tree] = Err(ParcelError::Corrupt { server: at[0].server() }.into());
@@ -135,11 +137,21 @@ impl Manifest {
                         wanted.extend(found.0.linked().map(|part| (tree, part)));
                         parts.push(found);
                     }
-                    (tree, Err(why)) => *tree = Err(why),
+                    (Ok(parts), Err(why)) => {
+                        if why == ParcelError::Gone.into() && level > 0 {
+                            with_holes.push((tree, parts.swap_remove(0).0));
+                        }
+                        trees[tree] = Err(why);
+                    }
                 }
             }
             wanted.sort_unstable();
             wanted.dedup();
+        }
+        if !with_holes.is_empty() && !planted!("hole-passes-for-an-end") {
+            let (owners, roots): (Vec<_>, Vec<_>) = with_holes.into_iter().unzip();
+            let failures = Box::pin(holes::explain(lookup.remote, &roots)).await?;
+            owners.into_iter().zip(failures).for_each(|(tree, why)| trees[tree] = Err(why));
         }
         let manifest = |(tree, at): (Result<Vec<_>, _>, _)| {
             Manifest::from_parts(at, &tree?, &lookup.forwardings)
@@ -154,11 +166,10 @@ impl Manifest {
         forwardings: &Arc<Forwardings>,
     ) -> Result<Manifest, Failure> {
         let (mut parts, mut placed) = (Vec::new(), Vec::new());
-        for (number, &(FoundPart { link, stamp, ref layout, ref part, body, pointer, .. }, twin)) in
+        for (number, &(ref found @ FoundPart { link, ref layout, ref part, pointer, .. }, twin)) in
             (0..).zip(found)
         {
-            let name = part.head().name(Spot { link, format: 0 });
-            let words = [(layout.slot(link.slot), Slot { stamp, ..link.sealed() }.word()), body];
+            let (name, words) = (part.head().name(Spot { link, format: 0 }), found.words());
             let pointer = layout
                 .pointer(link.slot)
                 .zip(pointer)

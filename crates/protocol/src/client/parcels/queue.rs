@@ -13,6 +13,7 @@ use keelring_verbs::InDoubt;
 use super::Failure;
 use super::ahead::Announcements;
 use super::moves::{self, parts_per_commit};
+use super::remote::Remote;
 use super::request::{PartMove, PartRequest, Placed};
 use super::sessions::Sessions;
 use super::vacancies::Reach;
@@ -21,7 +22,8 @@ use crate::base::timing::{QUARANTINE, TICK};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::Need;
 use crate::connection::Recounts;
-use crate::layout::GroupId;
+use crate::council::within;
+use crate::layout::{GroupId, ServerState};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
 use crate::{Branch, Connection, Fault, Instant, ServerId, planted};
@@ -72,6 +74,11 @@ impl PartQueue {
                     pause = TICK.min(2 * pause);
                 }
                 push();
+            } else if matches!(request.work, PartMove::Free(_))
+                && !cache.is_valid(ServerId::new(server), runtime.now())
+                && has_no_parts(sessions, server, until).await
+            {
+                break Failure::MOVING;
             }
             match runtime.now() >= until {
                 _ if cache.is_closing() => break Failure::Refused(Refusal::Closed),
@@ -260,6 +267,17 @@ impl PartQueue {
             request.done.notify();
         }
     }
+}
+
+/// Whether a server has been drained or removed. No driver takes a seat there, so a free must look for its parts again.
+async fn has_no_parts(sessions: &Sessions, server: usize, until: Instant) -> bool {
+    let is_leaving = sessions.settings().server_state(server) != ServerState::Active;
+    if !is_leaving || planted!("free-awaits-a-seat-on-an-empty-server") {
+        return false;
+    }
+    let patience = until - sessions.runtime.now();
+    within(&*sessions.runtime, patience, Box::pin(sessions.is_absent(server))).await
+        == Some(Ok(true))
 }
 
 async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<PartRequest>]) -> Result<(), Fault> {

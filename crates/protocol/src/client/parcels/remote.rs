@@ -8,7 +8,9 @@ use smallvec::SmallVec;
 
 use super::{Failure, ParcelRef};
 use crate::client::transfer::Delay;
-use crate::layout::{Forwardings, Head, Layout, Link, Name, Part, Slot, SlotState, Spot, Stamp};
+use crate::layout::{
+    Forwardings, GroupId, Head, Layout, Link, Name, Part, Slot, SlotState, Spot, Stamp,
+};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// No parcel has more levels of links than this, since that many would name more pages than exist.
@@ -85,6 +87,11 @@ pub trait Remote {
     /// also fails if that server's map, read now, shows that the parts may have moved.
     fn expect_current(&self, _denial: &Denial) -> impl Future<Output = Result<(), Self::Error>> {
         async { Ok(()) }
+    }
+
+    /// Whether the wardens say that a group lives.
+    fn group_lives(&self, _group: GroupId) -> impl Future<Output = Result<bool, Failure>> {
+        async { Ok(true) }
     }
 
     /// The layout that a server has now.
@@ -184,6 +191,23 @@ impl FoundPart {
     pub fn is_whole(&self) -> bool {
         self.state == SlotState::Full
             && (!self.part.is_abandoned || planted!("marked-root-is-read"))
+    }
+
+    /// Whether it is whole, or will be again if its freer's claim is withdrawn.
+    pub fn may_stay(&self) -> bool {
+        self.is_whole() || !self.part.is_abandoned && !planted!("claimed-part-is-gone")
+    }
+
+    /// Where the word of its share is.
+    pub fn share_word(&self) -> Span {
+        let address = self.layout.group_word(self.stamp.group());
+        Span { server: self.link.server.into(), address, len: 8 }
+    }
+
+    /// The address and the value of its slot's word while it is whole, and of the first word of its body.
+    pub fn words(&self) -> [(u64, u64); 2] {
+        let word = Slot { stamp: self.stamp, ..self.link.sealed() }.word();
+        [(self.layout.slot(self.link.slot), word), self.body]
     }
 
     /// The parts that this part links to.

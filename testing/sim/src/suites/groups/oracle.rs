@@ -73,6 +73,8 @@ pub(super) struct Oracle {
     /// The newest group of each name.
     pub named: BTreeMap<String, GroupId>,
     pub parcels: Vec<Parcel>,
+    /// When a read first called each of them gone.
+    pub called_gone: BTreeMap<usize, Time>,
     /// The keys of the first parcels, if an earlier release has sealed those.
     pub old_keys: Vec<&'static [u8]>,
     /// The servers whose memory has been damaged, and not repaired.
@@ -110,9 +112,15 @@ impl Oracle {
     }
 
     /// From when a parcel must be gone. Wardens that have forgotten a close may let its group go on.
-    pub fn gone_at(&self, parcel: &Parcel) -> Time {
+    pub fn gone_at(&self, number: usize) -> Time {
+        let parcel = &self.parcels[number];
         let closed_at = Some(self.runs[&parcel.group].closed_at).filter(|at| parcel.sealed.0 < *at);
-        parcel.freed.1.min(closed_at.unwrap_or(NEVER))
+        // A list may have a root that has outlived another part.
+        let is_final = !parcel.is_at_risk
+            && parcel.lost_at == NEVER
+            && !self.runs[&parcel.group].may_be_forgotten;
+        let called_gone = self.called_gone.get(&number).copied().filter(|_| is_final);
+        closed_at.into_iter().chain(called_gone).fold(parcel.freed.1, Time::min)
     }
 
     fn may_have_ended(&self, group: GroupId) -> bool {
@@ -200,7 +208,7 @@ impl Oracle {
         let is_right = |key: &[u8], reference| {
             self.parcels.get(number(key)).is_some_and(|it| {
                 let is_same = it.reference.is_none_or(|known| known == reference);
-                it.group == group && self.gone_at(it) >= began && is_same
+                it.group == group && self.gone_at(number(key)) >= began && is_same
             })
         };
         let is_damaged = |it: &Parcel| it.servers.iter().any(|at| self.damaged.contains(at));

@@ -25,6 +25,7 @@ use crate::council::within;
 use crate::layout::{Copies, Forwardings, GroupId, GroupState, Link, Slot, SlotState, Spot};
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Order, Reply, Request};
+use crate::ring::SlotRef;
 use crate::{Connection, Fault, Instant, ServerSet, planted};
 
 /// A parcel that a group has.
@@ -278,11 +279,16 @@ async fn list_roots(
     let mut slots = conn.read_table_for(steps::PARCEL_READ, may_be_ours).await?;
     let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
     let has_garbled = slots.iter().any(|at| at.word.is_garbled() && at.word.may_be_in(share.place));
-    slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == share.place);
+    // A freer's claim may yet be withdrawn.
+    let is_claimed = |at: &SlotRef| {
+        matches!(at.word.state, SlotState::Taking(_)) && !planted!("claimed-root-is-unlisted")
+    };
+    let is_sealed = |at: &SlotRef| at.word.state == SlotState::Full;
+    slots.retain(|at| (is_sealed(at) || is_claimed(at)) && at.word.stamp.group() == share.place);
     let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
     for slots in slots.chunks(READS_MAX) {
         for (at, part) in slots.iter().zip(conn.read_parts(steps::PARCEL_READ, slots).await?) {
-            unreadable.extend(part.is_none().then_some(*at));
+            unreadable.extend((part.is_none() && is_sealed(at)).then_some(*at));
             let link = Link { server: server as u16, slot: at.slot, stamp: at.word.stamp.0 };
             let here = Spot::new(conn.layout.format_id, link);
             // Readers may have been told that a marked root's parcel is gone.

@@ -59,7 +59,12 @@ impl Groups {
 
     /// Whether a leader answers by then.
     pub async fn has_leader(&self, until: Instant) -> bool {
-        self.ask::<Records>(&Request::Describe(Some(GroupId(0))), until).await.is_ok()
+        self.lives(GroupId(0), until).await.is_ok()
+    }
+
+    pub async fn lives(&self, group: GroupId, until: Instant) -> Result<bool, Failure> {
+        let records = self.ask::<Records>(&Request::Describe(Some(group)), until).await?;
+        Ok(!records.groups.is_empty())
     }
 
     /// The leader's grant, if one answers in time.

@@ -229,13 +229,16 @@ impl Runner {
             Err(Failure::Parcel(ParcelError::Gone)) => false,
             outcome => outcome.map(|()| true)?,
         };
-        let oracle = self.stage.oracle();
+        let mut oracle = self.stage.oracle();
+        if !is_there && !self.client().process.life.is_dead() {
+            oracle.called_gone.entry(number).or_insert(self.now());
+        }
         let words = bytes
             .chunks(PAGE_SIZE)
             .map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
         let complaint = match is_there {
             true if !words.eq(parcel.words.iter().copied()) => Some("gives other bytes"),
-            true if oracle.gone_at(&parcel) < began && !self.client().process.life.is_dead() => {
+            true if oracle.gone_at(number) < began && !self.client().process.life.is_dead() => {
                 self.stage
                     .world()
                     .fail("parcel_risen", format!("{} reads {parcel:?}", self.letter));
