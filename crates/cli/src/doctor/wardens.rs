@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::admin::{self, WardenReport};
+use keelring::admin::{self, GroupRecord, WardenReport};
 use keelring::{ConnectError, Pool};
 
 use super::Report;
@@ -106,7 +106,8 @@ impl Report {
                     .into(),
             );
         }
-        if let servers @ [_, ..] = &admin::unreached(pool)?[..] {
+        let unreached = admin::unreached(pool)?;
+        if let servers @ [_, ..] = &unreached[..] {
             self.fail(format!(
                 "the leader cannot use servers {servers:?}, so new groups' puts and closes fail there: \
                  check its network, or restart the wardens with this pool file"
@@ -124,11 +125,33 @@ impl Report {
                           long lease, or run `keelring group end` if the job is dead";
             self.check(false, finding, advice);
         }
-        if let count @ 1.. = groups.iter().filter(|it| it.lacking != Some(0)).count() {
-            let finding = format!("groups whose parcels may lack their second copy: {count}");
-            self.check(false, finding, "lose no further server until `keelring status` shows none");
-        }
+        self.judge_copies(&groups, &unreached);
         Ok(())
+    }
+
+    /// Says what the leader waits for, while it has not found every pair whole.
+    fn judge_copies(&mut self, groups: &[GroupRecord], unreached: &[usize]) {
+        let groups = Vec::from_iter(groups.iter().filter(|it| it.lacking != Some(0)));
+        if groups.is_empty() {
+            return;
+        }
+        let needs = |group: &GroupRecord, at: &usize| {
+            !group.covered.contains(at)
+                && group.shares.iter().any(|(it, _)| it.server == *at && it.has_pairs)
+        };
+        let silent =
+            Vec::from_iter(unreached.iter().filter(|at| groups.iter().any(|it| needs(it, at))));
+        let wait = match groups.iter().filter_map(|it| it.lacking).sum::<u64>() {
+            0 if silent.is_empty() => "the leader is counting them".into(),
+            0 => format!("the leader waits for servers {silent:?}, so start or remove those"),
+            known => format!(
+                "parcels without a copy or an index in a second rack: {known}. If that number does not fall, \
+                 the leader waits for free pages and slots there, so free some or add a server"
+            ),
+        };
+        let finding = format!("groups whose parcels may lack their second copy: {}", groups.len());
+        let advice = format!("{wait}. Lose no further server until `keelring status` shows none");
+        self.check(false, finding, &advice);
     }
 
     fn judge_voters(&mut self, up: usize, voters: usize) {

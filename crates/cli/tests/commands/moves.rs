@@ -146,6 +146,54 @@ fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
 }
 
 #[test]
+fn a_repair_makes_the_copies_for_which_there_are_pages() {
+    let (mut cluster, _warden, idle) = start(3);
+    let (file, pool) = (cluster.pool_file(), cluster.pool().clone());
+    idle.close().unwrap();
+    let drain = |server: usize| succeeds(&file, &format!("server drain {server}"));
+    let lend = |server| succeeds(&file, &format!("server add {}", pool.address(server).unwrap()));
+    // Server 2 keeps 4,000 free pages, and the others get the pairs.
+    _ = [0, 1].map(drain);
+    let _holder = fixture::Holder::new(&pool, "holder", PAGES as usize - 4_000);
+    _ = [0, 1].map(lend);
+    drain(2);
+    let client = Client::connect(&pool, Options::default()).unwrap();
+    let job = client.join_group("job", KEEP).unwrap();
+    for _ in 0..2_200 {
+        job.put_with(b"", &[7; 8_000], StoreOptions::default().with_copies(2)).unwrap();
+    }
+    client.close().unwrap();
+    lend(2);
+    cluster.kill(0);
+    drain(0);
+    succeeds(&file, "server remove 0 --force --stopped");
+    // Not all copies fit. Those in the grown portion of the table take one more page each.
+    eventually(|| {
+        let groups = admin::groups(&pool).ok()?;
+        let lacking = groups.iter().find(|it| it.label.name == "job")?.lacking?;
+        let status = json(&file, "status");
+        let host = status["servers"].as_array()?.iter().find(|it| it["server"] == 2)?;
+        let is_full = host["sealed"].as_u64()? > 3_850;
+        (is_full && (1..1_000).contains(&lacking)).then_some(())
+    });
+}
+
+#[test]
+fn doctor_says_what_a_pair_in_one_rack_waits_for() {
+    let (cluster, _warden, client) = start(2);
+    let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
+    job.put_with(b"", &bytes(1), StoreOptions::default().with_copies(2)).unwrap();
+    succeeds(&file, "server rack 0 east");
+    succeeds(&file, "server rack 1 east");
+    eventually(|| {
+        let lacking = admin::groups(cluster.pool()).ok()?[0].lacking;
+        assert_ne!(lacking, Some(0));
+        let said = fixture::command(&file, "doctor").output().unwrap().stdout;
+        String::from_utf8(said).unwrap().contains("an index in a second rack: 1.").then_some(())
+    });
+}
+
+#[test]
 fn nobody_says_that_no_copy_is_lacking_before_a_leader_has_counted() {
     let (mut cluster, warden, client) = start(3);
     let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());

@@ -40,7 +40,7 @@ use keelring_protocol::base::turns::Turns;
 use keelring_protocol::council::{
     Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within,
 };
-use keelring_protocol::layout::{ClientId, GroupId};
+use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::{Command, Map, Order, Reply, Request, Revision};
 use keelring_protocol::{Instant, planted};
 use log::Log;
@@ -81,7 +81,7 @@ pub struct Leader {
     team_counts: RefCell<BTreeMap<usize, teams::Count>>,
     grants: RefCell<grants::Grants>,
     /// How many parcels of each group are known to lack a copy.
-    lacking: RefCell<BTreeMap<GroupId, u64>>,
+    lacking: RefCell<mover::Count>,
     /// How many bytes it has read for moves.
     copied: Cell<u64>,
 }
@@ -248,7 +248,11 @@ impl Office for Leader {
                 Some(Request::Enter(group, at, copies)) => {
                     return Ok(encode(&self.enter(group, at, copies).await?));
                 }
-                Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
+                Some(Request::Describe(group)) => {
+                    let mut records = self.describe(group).await?;
+                    self.lacking.borrow().withhold_zeros(&mut records.groups);
+                    return Ok(encode(&records));
+                }
                 Some(Request::Close(it)) => return Ok(encode(&self.close(it).await?)),
                 None => Err("the wardens are of another release; upgrade them".into()),
             };

@@ -5,9 +5,11 @@
 //! | `sight`   | the map, and the servers that answer |
 //! | `indexes` | where the parts are that have moved |
 //! | `survey`  | finding the parts to copy, and the garbage |
+//! | `count`   | how many pairs would not outlive a rack |
 //! | `jobs`    | sharing those parts among the hosts |
 //! | `copier`  | a seat through which moved parts are sealed, and garbage is freed |
 //! | `moved_parts`  | copying parts, and checking the copies |
+//! | `bookings` | keeping room for the indexes |
 //! | `round`   | the steps by which moved parts take their sources' names |
 //! | `rebuild` | making an index again from the moved parts' own marks |
 //! | `fallback` | doing without a lost index in a full pool |
@@ -18,7 +20,9 @@
 //! A leader remembers nothing for its successor. It never uses a moved part that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
 
+mod bookings;
 mod copier;
+mod count;
 mod emptied;
 mod fallback;
 mod indexes;
@@ -38,12 +42,15 @@ use futures_util::future::join_all;
 
 use super::Leader;
 use crate::state::groups::Group;
+use bookings::Bookings;
+pub(super) use count::Count;
 use indexes::Indexes;
+use jobs::Jobs;
 use keelring_protocol::base::timing::RENEWAL;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Forwarding, GroupId, ServerState};
-use keelring_protocol::map::Command;
 use keelring_protocol::map::groups::{Change, INDEXES};
+use keelring_protocol::map::{Command, Map};
 use keelring_protocol::{Instant, planted};
 use sight::Sight;
 use survey::{Findings, survey};
@@ -52,8 +59,9 @@ use survey::{Findings, survey};
 const PAUSE_MIN: Duration = Duration::from_millis(800);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 
-/// For so long after a loss, a seal that began before it may yet leave a part whose twin is lost.
-const LATE_SEALS: Duration = Duration::from_secs(90);
+/// A mover rests for so many times as long as its survey took, and for up to the second of these while no pair lacks anything.
+const REST: u32 = 4;
+const CALM_REST: u32 = 20;
 
 /// The pause between two looks for moved parts that have been freed is so long for each moved part.
 const PRUNE_PAUSE: Duration = Duration::from_micros(30);
@@ -65,8 +73,9 @@ struct Mover<'a> {
     indexes: Indexes,
     /// The servers that are known to have no garbage.
     swept: BTreeSet<usize>,
-    /// When a pair may last have lacked a copy.
-    troubled_at: Instant,
+    bookings: Bookings,
+    /// The log's count of uncoverings at the last look. Each tells of pairs that a survey may have missed.
+    uncoverings: u64,
     /// When the next survey is due, the next that includes all pairs, and the next look for moved parts that have been freed.
     survey_at: Instant,
     pairs_at: (Instant, Duration),
@@ -83,13 +92,14 @@ impl Leader {
     /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, forwardings or draining shares.
     pub(super) async fn move_parts(&self) -> Deposed {
         let ((sight, indexes, swept), now) = (Default::default(), self.now());
-        let (troubled_at, survey_at, pairs_at, prune_at) = (now, now, (now, PAUSE_MIN), now);
+        let (survey_at, pairs_at, prune_at) = (now, (now, PAUSE_MIN), now);
         let mut mover = Mover {
             leader: self,
             sight,
             indexes,
             swept,
-            troubled_at,
+            bookings: Bookings::default(),
+            uncoverings: 0,
             survey_at,
             pairs_at,
             prune_at,
@@ -144,22 +154,13 @@ impl Mover<'_> {
 
     /// Brings the sight up to date. If the servers have changed, it says so, and has everything surveyed again.
     fn look(&mut self) -> bool {
-        let before = self.sight.map.clone();
         let (has_changed, now) = (self.sight.update(self.leader), self.leader.now());
         if has_changed {
             (self.survey_at, self.pairs_at) = (now, (now, PAUSE_MIN));
-            // A sealer may die before it has reported that its pair shares a new rack.
-            if before.members().any(|at| before.rack(at) != self.sight.map.rack(at)) {
-                self.troubled_at = now;
-            }
         }
-        if !self
-            .groups(|it| {
-                it.exposure.is_exposed() || !it.exposure.pairs.is_disjoint(&self.sight.silent)
-            })
-            .is_empty()
-        {
-            self.troubled_at = now;
+        let uncoverings = self.leader.read_groups(|it| it.uncoverings());
+        if std::mem::replace(&mut self.uncoverings, uncoverings) != uncoverings {
+            self.pairs_at = (now, PAUSE_MIN);
         }
         if self.sight.map.forwardings().is_empty()
             && self.groups(|it| it.label.name == INDEXES).is_empty()
@@ -179,21 +180,28 @@ impl Mover<'_> {
     async fn survey_and_move(&mut self) -> Result<(), Deposed> {
         let (leader, began) = (self.leader, self.leader.now());
         let damaged = std::mem::take(&mut self.damaged);
-        let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS
-            || !damaged.is_empty();
+        let has_pairs = began >= self.pairs_at.0 || !damaged.is_empty();
         // Either these surveys see a pair, or its sealer sees this map and reports the silent server or the shared rack.
         let uncoverings = leader.read_groups(|it| it.uncoverings());
         let is_told = !has_pairs
             || self.sight.map.silent.is_empty()
                 && self.groups(|it| it.exposure.is_exposed()).is_empty()
             || self.sight.publish().await.len() == self.sight.conns.len();
+        let hanging =
+            if has_pairs { self.indexes.hanging(&self.sight).await } else { BTreeSet::new() };
         let surveys = self.sight.conns.values().map(async |conn| {
             let sweeps = !self.swept.contains(&conn.server);
             Some((
                 conn.server,
-                survey(leader, (&self.sight, &self.indexes, &damaged), conn, (has_pairs, sweeps))
-                    .await
-                    .ok()?,
+                survey(
+                    leader,
+                    (&self.sight, &self.indexes, &damaged),
+                    &hanging,
+                    conn,
+                    (has_pairs, sweeps),
+                )
+                .await
+                .ok()?,
             ))
         });
         let surveys = BTreeMap::from_iter(join_all(surveys).await.into_iter().flatten());
@@ -201,21 +209,22 @@ impl Mover<'_> {
         if !self.sight.has_servers_of(&leader.map()) && !planted!("later-format-passes-for-lost") {
             return Ok(());
         }
-        let (surveyed, rest) =
-            (BTreeSet::from_iter(surveys.keys().copied()), 4 * (leader.now() - began));
+        let (surveyed, took) = (BTreeSet::from_iter(surveys.keys().copied()), leader.now() - began);
         self.swept
             .extend(surveys.iter().filter(|(_, it)| it.has_all_garbage).map(|(server, _)| server));
         let drains = |at: &usize| self.sight.map.server_state(*at) == ServerState::Draining;
         let without_pairs = surveys.iter().filter(|(at, it)| drains(at) && !it.has_a_pair);
         self.sight.without_pairs = without_pairs.map(|(&at, _)| at).collect();
-        let Findings { mut jobs, mut garbage, mut unsettled, outdated, .. } =
-            surveys.into_values().sum();
+        let Findings {
+            mut jobs, mut garbage, mut unjudged, mut unsettled, hanging, outdated, ..
+        } = surveys.into_values().sum();
         if !outdated.is_empty() {
             // What those indexes call garbage may not be, and what they lack is not gone.
             if !planted!("outdated-index-denies") {
                 self.hold(&outdated).await?;
             }
             self.indexes.lost.extend(outdated);
+            self.pairs_at = (began, PAUSE_MIN);
             self.swept.clear();
             return Ok(());
         }
@@ -226,21 +235,30 @@ impl Mover<'_> {
         if !planted!("dead-leader-holds-for-ever") {
             self.end_hold().await?;
         }
-        unsettled.extend(jobs.groups());
+        unsettled.extend(jobs.groups().chain(unjudged.iter().copied()));
+        let lacking = |jobs: &Jobs, map: &Map| &jobs.lacking(map) | &hanging;
         if has_pairs {
             if is_told {
                 self.note_mended(&surveyed, &unsettled, uncoverings).await?;
             }
-            let pause =
-                if unsettled.is_empty() { PAUSE_MAX.min(2 * self.pairs_at.1) } else { PAUSE_MIN };
-            self.pairs_at = (leader.now() + pause.max(rest), pause);
-            leader.lacking.replace(jobs.lacking());
+            let lacking = lacking(&jobs, &self.sight.map);
+            let is_calm = lacking.is_empty()
+                && unjudged.is_empty()
+                && surveyed.len() == self.sight.conns.len();
+            unjudged
+                .extend(self.groups(|it| !it.exposure.has_all_copies(|at| surveyed.contains(&at))));
+            let longest = PAUSE_MAX.max(CALM_REST * took);
+            let pause = if is_calm { longest.min(2 * self.pairs_at.1) } else { PAUSE_MIN };
+            self.pairs_at = (leader.now() + pause.max(REST * took), pause);
+            leader.lacking.replace(Count::new(lacking, unjudged));
         }
-        self.survey_at = leader.now() + PAUSE_MIN.max(rest);
+        self.survey_at = leader.now() + PAUSE_MIN.max(REST * took);
         while !jobs.is_empty() && self.round(&mut jobs).await? {
-            leader.lacking.replace(jobs.lacking());
-            (self.survey_at, self.pairs_at.0) =
-                (began, if has_pairs { began } else { self.pairs_at.0 });
+            self.survey_at = began;
+            if has_pairs {
+                self.pairs_at.0 = began;
+                leader.lacking.borrow_mut().update(lacking(&jobs, &self.sight.map));
+            }
             if self.look() {
                 return Ok(());
             }
@@ -265,7 +283,9 @@ impl Mover<'_> {
         uncoverings: u64,
     ) -> Result<(), Deposed> {
         let (leader, Sight { map, silent, .. }) = (self.leader, &self.sight);
-        let mut groups = self.groups(|it| it.exposure.could_be_mended(surveyed, silent, map));
+        let is_emptied = |at| leader.read_groups(|it| it.is_emptied(at, map));
+        let mut groups =
+            self.groups(|it| it.exposure.could_be_mended((surveyed, silent), is_emptied, map));
         groups.retain(|it| !unsettled.contains(it) || planted!("mended-before-the-copy"));
         // Only the servers matter, and a team's count changes the map all the time.
         let now = leader.map();

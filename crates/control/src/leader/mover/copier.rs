@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
+use super::bookings::Need;
 use super::sight::{room, slot_of, spot_of};
 use crate::leader::Leader;
 use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
@@ -21,6 +22,9 @@ use keelring_protocol::{Connection, Fault, HeldPage, Instant, Unusable, planted}
 
 /// Every copier has this id.
 const ID: ClientId = ClientId::MOVER;
+
+/// The nonce of every booking. Nothing looks one up.
+const BOOKING: u64 = 1;
 
 /// How long a copier waits before it repeats a step that has lost a race.
 const RETRY: Duration = Duration::from_millis(5);
@@ -201,6 +205,11 @@ impl Copier {
         Ok(Some(seat.arrived.drain(..count).collect()))
     }
 
+    /// How many pages a part may need beside its own.
+    pub fn pages_for_a_body(&self) -> usize {
+        (self.conn.layout.geometry.extensions > 0).into()
+    }
+
     /// Seals the first so many parts that the share and the table take, and gives their places. Their pages are these, in order.
     pub async fn seal(
         &mut self,
@@ -212,14 +221,18 @@ impl Copier {
         if !self.is_welcome() && !planted!("copier-seals-on-a-closed-server") {
             return Ok(Vec::new());
         }
-        if self.conn.layout.geometry.extensions > 0 {
+        let bodies = self.pages_for_a_body();
+        if bodies > 0 {
             self.stock(parts.len()).await?;
         }
         let (Copier { conn, seat, .. }, mut spots) = (self, Vec::new());
         let mut until = conn.now() + PAUSE;
         while spots.len() < parts.len() && conn.now() < until {
             let rest = &parts[spots.len()..];
-            let count = rest.len().min(parts_per_commit(conn));
+            let mut count = rest.len().min(parts_per_commit(conn));
+            if bodies > 0 && !seat.arrived.is_empty() {
+                count = count.min(seat.arrived.len());
+            }
             let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Extensions };
             let Ok(claims) = moves::claim_for_parts(seat, conn, share, count, reach).await? else {
                 break;
@@ -244,6 +257,33 @@ impl Copier {
             until = conn.now() + PAUSE;
         }
         Ok(spots)
+    }
+
+    /// Seals unwritten pages in so many parts, or in fewer if the server has no room.
+    pub async fn book(&mut self, share: (GroupId, u16), need: Need) -> Result<Vec<Spot>, Fault> {
+        if self.stock(need.pages).await? < need.pages {
+            return Ok(Vec::new());
+        }
+        let pages = Vec::from_iter(self.seat.arrived.drain(..need.pages));
+        let mut each = pages.chunks(need.pages.div_ceil(need.slots));
+        let root = |_| {
+            let own = each.next().unwrap_or_default();
+            let mut part = Part::new(BOOKING, (own.len() * PAGE_SIZE) as u64, &[]);
+            (0..).zip(own).for_each(|(position, page)| assert!(part.push(position, page.index())));
+            part.key = Some(Vec::new());
+            part
+        };
+        self.seal(share, &Vec::from_iter((0..need.slots).map(root)), &pages).await
+    }
+
+    /// Frees a booking, and keeps its pages in hand. Says whether it has gone.
+    pub async fn redeem(&mut self, booking: &[Spot]) -> Result<bool, Fault> {
+        let (Copier { conn, seat, .. }, mut has_gone) = (self, true);
+        for parts in booking.chunks(parts_per_commit(conn)) {
+            let slots = Vec::from_iter(parts.iter().copied().map(slot_of));
+            has_gone &= moves::free(seat, conn, &slots).await?.iter().all(|it| *it == Ok(true));
+        }
+        Ok(has_gone)
     }
 
     /// Seals the bytes of an index. If the server has no room, it may be left with some of the parts.

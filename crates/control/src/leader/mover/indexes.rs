@@ -31,6 +31,10 @@ impl Loaded {
         }
     }
 
+    pub fn entries(&self) -> usize {
+        self.places.len() + self.strays.len()
+    }
+
     /// Whether the map still has the index that this stands for. The wardens may adopt another map at any time.
     pub fn is_of(&self, forwarding: Option<&Forwarding>) -> bool {
         self.copies == forwarding.map_or(&[][..], |it| &it.index)
@@ -171,7 +175,32 @@ impl Indexes {
     }
 
     pub fn entries(&self) -> usize {
-        self.loaded.values().map(|it| it.places.len() + it.strays.len()).sum()
+        self.loaded.values().map(Loaded::entries).sum()
+    }
+
+    /// The moved parts that the silence of one other rack would hide, since no index outside it leads to them.
+    pub async fn hanging(&self, sight: &Sight) -> BTreeSet<Spot> {
+        let mut hanging = BTreeSet::new();
+        for (&number, forwarding) in sight.map.forwardings() {
+            let Some(Loaded { places, .. }) = self.loaded.get(&number) else { continue };
+            let (latest, older) = forwarding.index.split_at(forwarding.latest().len());
+            let answering = latest.iter().filter_map(|it| sight.conn(it.root));
+            let servers = Vec::from_iter(answering.map(|it| it.server));
+            if sight.spread_of(&servers).0 > 1 || planted!("thin-index-is-not-counted") {
+                continue;
+            }
+            let mut others = Vec::new();
+            for &copy in older {
+                let read = async { read_index(sight.conn(copy.root)?, number, copy).await.ok()? };
+                others.extend(read.await.map(|(index, _)| (copy.root.server(), index)));
+            }
+            for (name, spot) in places {
+                let leading = others.iter().filter(|(_, index)| index.get(name) == Some(spot));
+                let all = Vec::from_iter(servers.iter().copied().chain(leading.map(|it| it.0)));
+                hanging.extend((!sight.suffice_for(&all, spot.server())).then_some(*spot));
+            }
+        }
+        hanging
     }
 
     /// Forgets the moved parts that have gone. While a stray or a wreck may bear its name, a freed moved part's entry must stay.

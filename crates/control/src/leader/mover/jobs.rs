@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::count::Parcels;
 use super::indexes::Indexes;
 use super::sight::{PARTS_AT_ONCE, Sight, room};
 use keelring_protocol::layout::{Copies, GroupId, Name, PAGE_SIZE, Part, Spot};
@@ -55,6 +56,10 @@ impl Jobs {
         self.0.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.values().map(Vec::len).sum()
+    }
+
     pub fn has_repairs(&self) -> bool {
         self.0.keys().any(|kind| !kind.replaces_source)
     }
@@ -67,16 +72,14 @@ impl Jobs {
         self.0.keys().filter(|kind| kind.copies == Copies::Two).map(|kind| kind.group)
     }
 
-    /// How many parcels of each group lack a copy of some part.
-    pub fn lacking(&self) -> BTreeMap<GroupId, u64> {
-        let mut nonces = BTreeMap::<_, Vec<_>>::new();
-        for (kind, jobs) in self.0.iter().filter(|(kind, _)| !kind.replaces_source) {
-            nonces.entry(kind.group).or_default().extend(jobs.iter().map(|job| job.name.nonce));
-        }
-        nonces
-            .into_iter()
-            .map(|(group, nonces)| (group, BTreeSet::from_iter(nonces).len() as u64))
-            .collect()
+    /// The parcels that lack a copy of some part, or have both in one rack.
+    pub fn lacking(&self, map: &Map) -> Parcels {
+        let shares_a_rack = |kind: &Kind| {
+            kind.kept.is_some_and(|kept| !map.are_apart(kept, kind.from))
+                && !planted!("shared-rack-is-not-counted")
+        };
+        let urgent = self.0.iter().filter(|(kind, _)| !kind.replaces_source || shares_a_rack(kind));
+        urgent.flat_map(|(kind, jobs)| jobs.iter().map(|it| (kind.group, it.name.nonce))).collect()
     }
 
     pub fn add(&mut self, jobs: impl IntoIterator<Item = (Kind, Job)>) {
@@ -87,8 +90,15 @@ impl Jobs {
         other.0.into_iter().for_each(|(kind, jobs)| self.0.entry(kind).or_default().extend(jobs));
     }
 
-    /// Takes some jobs whose moved parts may lie on this server, and that it `wants`.
-    pub fn take(&mut self, map: &Map, host: usize, wants: impl Fn(&Kind) -> bool) -> Load {
+    /// Takes some jobs whose moved parts may lie on this server, and that it `wants`. At least so many are `left`.
+    pub fn take(
+        &mut self,
+        map: &Map,
+        host: usize,
+        left: usize,
+        wants: impl Fn(&Kind) -> bool,
+    ) -> Load {
+        let most = PARTS_AT_ONCE.min(self.len().saturating_sub(left));
         let suits = |kind: &Kind| kind.suits(map, host) && wants(kind);
         let (first, mut load) = (self.0.keys().copied().find(suits), Load::new());
         let source = |kind: Kind| (kind.replaces_source, kind.from);
@@ -99,7 +109,7 @@ impl Jobs {
         for (&kind, jobs) in
             alike.take(if planted!("load-has-one-group") { 1 } else { KINDS_AT_ONCE })
         {
-            let left = jobs.len().saturating_sub(PARTS_AT_ONCE - load.len());
+            let left = jobs.len().saturating_sub(most - load.len());
             load.extend(jobs.drain(left..).map(|job| (kind, job)));
         }
         self.0.retain(|_, jobs| !jobs.is_empty());

@@ -10,6 +10,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
+use super::bookings::{Need, Plan};
 use super::copier::Copier;
 use super::jobs::{Job, Jobs, Kind, Load};
 use super::sight::{PARTS_AT_ONCE, fetch, room};
@@ -57,6 +58,8 @@ struct Host<'a> {
     shunned: &'a [usize],
     /// The groups of which it takes no more.
     refused: BTreeSet<GroupId>,
+    /// Its share for bookings and indexes, if it can have one.
+    share: Option<(GroupId, u16)>,
     /// The jobs that it has in hand.
     load: Load,
     /// For how much longer it is offered jobs.
@@ -67,8 +70,10 @@ struct Host<'a> {
 struct Copying<'a> {
     jobs: RefCell<&'a mut Jobs>,
     moved_parts: RefCell<Vec<MovedPart>>,
-    /// So many pages of each server are left for the indexes.
-    reserve: usize,
+    /// So many jobs are left to later rounds.
+    left: usize,
+    /// The room that the index of each forwarding needs.
+    needs: BTreeMap<usize, Need>,
     /// When the first load was taken that gave a moved part. So hosts that are slow to refuse use up only their own time.
     began: Cell<Option<Instant>>,
     /// When the rate allows the next page to be read.
@@ -78,16 +83,30 @@ struct Copying<'a> {
 }
 
 impl Mover<'_> {
-    /// Step 1 of a round.
+    /// Step 1 of a round. It shrinks if no host has room for an ample booking.
     pub(super) async fn copy(&mut self, jobs: &mut Jobs) -> Vec<MovedPart> {
-        let entries = jobs.names().count() + self.indexes.entries();
-        let reserve = 64 * entries / PAGE_SIZE
-            + BTreeSet::from_iter(jobs.names().map(|it| it.forwarding)).len();
+        let most = self.sight.hosts().first().map_or(0, |at| room(&self.sight.conns[at]));
+        let lean = (most > 0 && !planted!("round-never-shrinks")).then_some(Plan::Lean(most));
+        for plan in [Plan::Ample].into_iter().chain(lean) {
+            let moved_parts = self.copy_by(plan, jobs).await;
+            if !moved_parts.is_empty() {
+                return moved_parts;
+            }
+            self.discard(self.bookings.take_all()).await;
+        }
+        Vec::new()
+    }
+
+    async fn copy_by(&mut self, plan: Plan, jobs: &mut Jobs) -> Vec<MovedPart> {
+        let needs = plan.needs(jobs, &self.indexes);
+        let left = if let Plan::Lean(most) = plan { jobs.len().saturating_sub(most) } else { 0 };
+        let mut hosts = self.sight.hosts();
+        let least = needs.values().map(|it| it.pages).min().unwrap_or(0);
+        hosts.retain(|at| room(&self.sight.conns[at]) >= least);
         let ((moved_parts, began, has_offered), next_at) =
             (Default::default(), self.leader.now().into());
-        let all = Copying { jobs: jobs.into(), moved_parts, reserve, began, next_at, has_offered };
-        let mut hosts = self.sight.hosts();
-        hosts.retain(|at| room(&self.sight.conns[at]) > reserve);
+        let all =
+            Copying { jobs: jobs.into(), moved_parts, left, needs, began, next_at, has_offered };
         let sources =
             self.sight.conns.keys().copied().filter(|_| !planted!("slow-source-holds-a-round-up"));
         let slow_sources = Vec::from_iter(sources.filter(|&at| self.sight.is_slow(at)));
@@ -119,6 +138,7 @@ impl Mover<'_> {
             server,
             shunned,
             refused: BTreeSet::new(),
+            share: None,
             load: Load::new(),
             time_left: ROUND,
         };
@@ -149,7 +169,7 @@ impl Mover<'_> {
         let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
         let wants =
             |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
-        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, wants);
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, all.left, wants);
         host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
         all.has_offered.update(|has| has || !host.load.is_empty());
@@ -165,13 +185,13 @@ impl Mover<'_> {
         }
         // This share tells later leaders to sweep the server, even if they have lost their disks.
         if !planted!("moved-parts-leave-no-trace") {
-            self.share(self.group_of_indexes().await?, server, Copies::One).await?;
+            host.share = self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
         let mut turn = async |copier: &mut Copier| {
             while !host.load.is_empty() && !copier.must_give_way().await? {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = copier.during(self.shares(&load, server)).await??;
-                let refused = self.carry(copier, &shares, &mut load, all).await?;
+                let refused = self.carry(copier, host, &shares, &mut load, all).await?;
                 self.sight.note_backlog(server, std::mem::take(&mut copier.backlog));
                 if !all.moved_parts.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
@@ -200,10 +220,40 @@ impl Mover<'_> {
         Ok(try_join_all(shares).await?.into_iter().flatten().collect())
     }
 
+    /// Makes the bookings that some jobs of these sizes lack, if a job fits beside each. Gives the forwardings that have one.
+    async fn book(
+        &self,
+        copier: &mut Copier,
+        host: &Host<'_>,
+        sizes: &[(&Job, usize)],
+        all: &Copying<'_>,
+    ) -> Result<BTreeSet<u16>, Fault> {
+        let mut smallest = BTreeMap::new();
+        for &(job, pages) in sizes {
+            let least = smallest.entry(job.name.forwarding).or_insert(pages);
+            *least = pages.min(*least);
+        }
+        // A host that can have no index takes no room from one.
+        let Some(share) = host.share else { return Ok(smallest.into_keys().collect()) };
+        let (mut covered, mut booked) = (BTreeSet::new(), 0);
+        for (forwarding, pages) in smallest {
+            let (number, need) = (forwarding.into(), all.needs[&forwarding.into()]);
+            let is_covered = || self.bookings.cover(&self.sight, number, host.server);
+            let wanted = booked + pages + need.pages;
+            if !is_covered() && copier.stock(wanted).await? >= wanted {
+                self.bookings.make(copier, share, (number, host.server), need).await?;
+                booked += pages;
+            }
+            covered.extend(is_covered().then_some(forwarding));
+        }
+        Ok(covered)
+    }
+
     /// Seals moved parts, and leaves in the `load` the jobs that are still to be done. Gives the groups that were refused.
     async fn carry(
         &self,
         copier: &mut Copier,
+        host: &Host<'_>,
         shares: &Shares,
         load: &mut Load,
         all: &Copying<'_>,
@@ -214,14 +264,25 @@ impl Mover<'_> {
         let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
         let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
         let found = copier.during(fetch(from, &wanted)).await?.unwrap_or_default();
-        let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
-        let most = copier.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
+        let sizes = jobs
+            .iter()
+            .zip(&found)
+            .filter_map(|((_, job), part)| Some((job, part.as_ref()?.pages.len())));
+        let sizes = Vec::from_iter(sizes);
+        let body = if planted!("bodies-are-not-counted") { 0 } else { copier.pages_for_a_body() };
+        let covered = self.book(copier, host, &sizes, all).await?;
+        let taken = sizes.iter().filter(|(job, _)| covered.contains(&job.name.forwarding));
+        let pages = taken.map(|(_, pages)| pages + body).sum::<usize>().min(LOAD);
+        let most = copier.stock(pages).await?.min(pages);
         let (mut copies, mut ends, mut count) = (Vec::new(), Vec::new(), 0);
         for ((kind, job), part) in jobs.into_iter().zip(found) {
             let make = if kind.replaces_source { Part::as_moved_part } else { Part::as_twin };
             let Some(part) = part else { continue };
             let Some(moved_part) = make(&part, job.source, part.pages.clone()) else { continue };
-            if count + part.pages.len() > most {
+            // The last part may find a slot that needs no page for its body.
+            if count + part.pages.len() + body * copies.len() > most
+                || !covered.contains(&job.name.forwarding)
+            {
                 load.push((kind, job));
                 continue;
             }

@@ -113,7 +113,7 @@ impl Mover<'_> {
         }
         self.indexes.lost.clear();
         self.swept.clear();
-        (self.troubled_at, self.pairs_at) = (leader.now(), (leader.now(), PAUSE_MIN));
+        self.pairs_at = (leader.now(), PAUSE_MIN);
         Ok(())
     }
 }

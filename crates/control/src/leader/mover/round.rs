@@ -2,13 +2,13 @@
 //!
 //! | step | what the leader does | what a crash leaves |
 //! |---|---|---|
-//! | 1. copy   | seals moved parts | garbage |
+//! | 1. copy   | seals bookings for the indexes, and then moved parts | garbage |
 //! | 2. hold   | commits that the forwardings are moving, and publishes that | frees that wait for the next leader |
 //! | 3. check  | READs each source again, and drops the moved parts of those that have changed | the same |
-//! | 4. index  | writes new indexes | the same |
+//! | 4. index  | writes new indexes, in the room of their bookings | the same |
 //! | 5. switch | commits and publishes those indexes | the replaced copies, as garbage |
 //! | 6. name   | marks the moved parts | the same, which stays until the next leader has marked them |
-//! | 7. free   | frees the replaced copies and the old indexes | less of it |
+//! | 7. free   | frees the replaced copies, the old indexes and the spare bookings | less of it |
 //! | 8. let go | commits and publishes the end of the hold | |
 //!
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
@@ -76,6 +76,7 @@ impl Mover<'_> {
                 _ => _ = self.swept.remove(&kind.replaced),
             }
         }
+        garbage.extend(self.bookings.take_all());
         self.discard(garbage).await;
         self.end_hold().await.map(|()| has_moved)
     }
@@ -187,7 +188,7 @@ impl Mover<'_> {
         let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
         forwarding.stray_kinds.extend(kinds.map(|it| it.copies));
         forwarding.buckets = (bytes.len() / Forwarding::BUCKET_LEN) as u32;
-        forwarding.index = self.store(nonce, &bytes, forwarding.is_moving).await?;
+        forwarding.index = self.store(number, nonce, &bytes, forwarding.is_moving).await?;
         if self.sight.spread(&forwarding).0 == 1
             && self.has_pairs()
             && !planted!("older-index-is-dropped")
@@ -237,14 +238,17 @@ impl Mover<'_> {
     /// Writes an index in as many racks as it needs and can have. If it `is_urgent`, a slow third rack gets it later.
     async fn store(
         &mut self,
+        number: usize,
         nonce: u64,
         bytes: &[u8],
         is_urgent: bool,
     ) -> Result<Vec<IndexCopy>, Deposed> {
         let (group, mut hosts, mut copies) =
             (self.group_of_indexes().await?, self.sight.index_hosts(), BTreeMap::new());
-        let lasting = self.sight.hosts();
-        hosts.sort_by_cached_key(|at| (!lasting.contains(at), self.sight.is_slow(*at)));
+        let (lasting, keepers) = (self.sight.hosts(), self.bookings.keepers(number));
+        hosts.sort_by_cached_key(|at| {
+            (!lasting.contains(at), self.sight.is_slow(*at), !keepers.contains(at))
+        });
         loop {
             let spread = |more: Option<usize>| {
                 self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
@@ -258,14 +262,14 @@ impl Mover<'_> {
             };
             hosts.retain(|&at| at != host);
             let Some(share) = self.share(group, host, Copies::One).await? else { continue };
-            match Copier::on(self.leader, &self.sight.conns[&host], async |it| {
-                it.store(share, nonce, bytes).await
-            })
-            .await
-            {
-                Ok(Some(copy)) => _ = copies.insert(host, copy),
-                _ => _ = self.swept.remove(&host),
-            }
+            let booking = self.bookings.take(number, host);
+            let work = async |it: &mut Copier| {
+                Ok((it.redeem(&booking).await?, it.store(share, nonce, bytes).await?))
+            };
+            let (is_redeemed, copy) =
+                Copier::on(self.leader, &self.sight.conns[&host], work).await.unwrap_or_default();
+            self.swept.retain(|&at| at != host || is_redeemed && copy.is_some());
+            copies.extend(copy.map(|it| (host, it)));
         }
     }
 

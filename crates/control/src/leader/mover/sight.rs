@@ -177,7 +177,12 @@ impl Sight {
         )
     }
 
-    /// The same for the copies of an index that are neither lost nor silent.
+    /// Whether an index on these servers leads to a part on `host` after the loss of any other rack.
+    pub fn suffice_for(&self, servers: &[usize], host: usize) -> bool {
+        servers.iter().any(|&at| !self.map.are_apart(at, host)) || self.spread_of(servers).0 > 1
+    }
+
+    /// The [spread](Self::spread_of) of the copies of an index that are neither lost nor silent.
     pub fn spread(&self, forwarding: &Forwarding) -> (usize, usize) {
         let servers = forwarding
             .latest()

@@ -6,12 +6,13 @@ use std::iter::Sum;
 use keelring_verbs::WORK_LIST_VERBS_MAX;
 
 use super::copier::has_copier;
+use super::count::Parcels;
 use super::indexes::{Indexes, Unread};
 use super::jobs::{Job, Jobs, Kind};
 use super::scrub::{Damage, Damaged};
 use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
 use crate::leader::Leader;
-use crate::state::groups::Group;
+use crate::leader::groups::PATIENCE;
 use keelring_protocol::client::parcels::{heads, read_places};
 use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{Copies, GroupId, Head, Name, ServerState, SlotState, Spot};
@@ -25,8 +26,11 @@ pub(super) struct Findings {
     pub garbage: Vec<Spot>,
     /// Whether the server has no other such part, and no earlier leader can leave one.
     pub has_all_garbage: bool,
-    /// The groups that have a part which could not be judged.
+    /// The groups that have a part which could not be judged, and those that have one whose head is damaged.
+    pub unjudged: BTreeSet<GroupId>,
     pub unsettled: BTreeSet<GroupId>,
+    /// The pairs that have a moved part whose index [hangs on another rack](Indexes::hanging).
+    pub hanging: Parcels,
     /// The forwardings whose indexes know nothing of a moved part that is named.
     pub outdated: BTreeSet<usize>,
     /// Whether one of the parts that were looked at has two copies.
@@ -36,7 +40,7 @@ pub(super) struct Findings {
 impl Findings {
     fn put_off(&mut self, group: GroupId) {
         self.has_all_garbage = false;
-        self.unsettled.insert(group);
+        self.unjudged.insert(group);
     }
 }
 
@@ -45,6 +49,8 @@ impl Sum for Findings {
         each.fold(Findings::default(), |mut all, one| {
             all.jobs.append(one.jobs);
             all.garbage.extend(one.garbage);
+            all.unjudged.extend(one.unjudged);
+            all.hanging.extend(one.hanging);
             all.unsettled.extend(one.unsettled);
             all.outdated.extend(one.outdated);
             all
@@ -56,22 +62,39 @@ impl Sum for Findings {
 pub(super) async fn survey(
     leader: &Leader,
     (sight, indexes, damaged): (&Sight, &Indexes, &Damaged),
+    hanging: &BTreeSet<Spot>,
     conn: &Connection,
     (has_pairs, sweeps): (bool, bool),
 ) -> Result<Findings, Fault> {
     let (server, forwardings) = (conn.server, sight.map.forwardings());
     let wants_all = sweeps || sight.map.server_state(server) == ServerState::Draining;
-    let is_wanted = |it: &Group| wants_all || has_pairs && it.exposure.has(server, Copies::Two);
     // A copier asks its majority after it has taken its seat, so no earlier leader's can come later.
     let has_all_garbage =
         sweeps && (planted!("sweep-passes-a-copier") || !has_copier(conn).await?);
     let mut found = Findings { has_all_garbage, ..Findings::default() };
+    // The strays of a group that has ended are freed with its share, and nobody may pass over them until then.
+    let mut ended = BTreeSet::new();
+    if has_all_garbage && !planted!("sweep-passes-an-ended-group") {
+        ended = leader.read_groups(|it| it.ended_on(server).map(|(id, _)| id).collect());
+    }
     let places = leader.read_groups(|groups| {
-        let wanted = groups.living().filter(|(_, it)| is_wanted(it));
+        let all = wants_all.then(|| groups.living()).into_iter().flatten();
+        let paired = (has_pairs && !wants_all).then(|| groups.with_copies()).into_iter().flatten();
+        let wanted = all.chain(paired.filter(|(_, it)| it.exposure.has(server, Copies::Two)));
         BTreeMap::from_iter(wanted.filter_map(|(id, it)| {
             Some((*it.shares.get(&server)?, (id, it.label.name == INDEXES)))
         }))
     });
+    let are_emptied = || {
+        let is_left = |id| leader.post(server).is_none_or(|it| !it.emptied.borrow().contains(&id));
+        leader.read_groups(|it| {
+            !it.ended_on(server).any(|(id, _)| ended.contains(&id) && is_left(id))
+        })
+    };
+    if !ended.is_empty() {
+        leader.wait(PATIENCE, are_emptied).await;
+        found.has_all_garbage = are_emptied();
+    }
     if places.is_empty() {
         return Ok(found);
     }
@@ -95,6 +118,9 @@ pub(super) async fn survey(
                 continue;
             }
             found.has_a_pair |= head.pair.is_some();
+            if head.pair.is_some() && hanging.contains(&source) {
+                found.hanging.insert((group, head.nonce));
+            }
             // A damaged head names no twin, and may be the last copy.
             if head.nonce == 0 && !planted!("damaged-copy-is-whole") {
                 found.unsettled.insert(group);

@@ -11,6 +11,9 @@ use keelring_protocol::layout::Copies;
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
 
+/// Stands for a lost server that the wardens may have forgotten. No server has this number, so each is in another rack.
+const FORGOTTEN: usize = u32::MAX as usize;
+
 /// What kinds of parts a group may have on each server, and which copies those may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
@@ -20,10 +23,15 @@ pub struct Exposure {
     pub pairs: BTreeSet<usize>,
     /// The silent servers whose copies of pairs have all been replaced.
     pub covered: BTreeSet<usize>,
-    /// The lost servers of which that is not known yet.
+    /// The lost servers of which that is not known yet. Only their racks matter, so another server of a rack may stand in.
     pub lost: BTreeSet<usize>,
     /// Whether a rack has been declared since the pairs were last checked.
     pub may_share_racks: bool,
+}
+
+/// Whether two numbers were in different racks, and are now in one.
+pub(super) fn come_together(one: usize, other: usize, before: &Map, after: &Map) -> bool {
+    before.are_apart(one, other) && !after.are_apart(one, other)
 }
 
 impl Exposure {
@@ -50,9 +58,9 @@ impl Exposure {
         self.pairs.iter().copied().filter(has_lost_twins).collect()
     }
 
-    /// Whether each pair has both its copies on servers that answer.
+    /// Whether each pair has both its copies in two racks, on servers that answer.
     pub fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
-        self.lost.is_empty() && self.pairs.difference(&self.covered).all(|&at| answers(at))
+        !self.is_exposed() && self.pairs.difference(&self.covered).all(|&at| answers(at))
     }
 
     pub(super) fn allow(&mut self, server: usize, copies: Copies) {
@@ -78,20 +86,50 @@ impl Exposure {
         self.singles.contains(&server) || had_pairs && is_second
     }
 
+    /// Hears that the log may lack a loss. Any copy may then be the last, until the leader has seen its twin.
+    pub(super) fn doubt(&mut self) {
+        if !self.pairs.is_empty() && !planted!("rebuilt-log-knows-of-no-loss") {
+            self.lost.insert(FORGOTTEN);
+        }
+    }
+
+    /// Hears that these numbers have got other racks.
+    pub(super) fn follow_racks(&mut self, changed: &[usize], before: &Map, after: &Map) {
+        // A lost server's rack is known only by its number, which a server of another rack may get.
+        for &at in changed.iter().filter(|_| !planted!("lost-rack-goes-with-its-number")) {
+            let is_mate = |it: &usize| !changed.contains(it) && !before.are_apart(at, *it);
+            if self.lost.contains(&at)
+                && !self.may_share_racks
+                && let Some(mate) = before.numbers().find(is_mate)
+            {
+                self.lost.remove(&at);
+                self.lost.insert(mate);
+            }
+        }
+        let servers = &self.pairs | &self.lost;
+        self.may_share_racks |= changed.iter().filter(|at| servers.contains(at)).any(|&at| {
+            servers.iter().any(|&other| come_together(at, other, before, after))
+                && !planted!("lost-number-changes-its-rack")
+                && !planted!("new-rack-goes-unchecked")
+        });
+    }
+
     /// Whether `mend` would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
     pub fn could_be_mended(
         &self,
-        surveyed: &BTreeSet<usize>,
-        silent: &BTreeSet<usize>,
+        (surveyed, silent): (&BTreeSet<usize>, &BTreeSet<usize>),
+        is_emptied: impl Fn(usize) -> bool,
         map: &Map,
     ) -> bool {
-        let unseen = &(&self.pairs - surveyed) - &self.covered;
+        let mut unseen = &(&self.pairs - surveyed) - &self.covered;
+        let is_news = self.is_exposed() || !unseen.is_disjoint(silent);
+        unseen.retain(|&at| !is_emptied(at) || planted!("emptied-server-hides-pairs"));
         let hides_no_pair = |&at: &usize| {
             silent.contains(&at)
                 && (!unseen.union(&self.lost).any(|&it| self.may_be_twins(at, it, map))
                     || planted!("hidden-pair-is-mended"))
         };
-        (self.is_exposed() || !unseen.is_empty()) && unseen.iter().all(hides_no_pair)
+        is_news && unseen.iter().all(hides_no_pair)
     }
 
     fn may_be_twins(&self, one: usize, other: usize, map: &Map) -> bool {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::exposure::come_together;
 use super::{Found, Group, Groups, INDEXES, Left, Survey, millis};
 use keelring_protocol::layout::{Copies, GroupId, GroupState, Label};
 use keelring_protocol::map::Map;
@@ -84,6 +85,12 @@ impl Groups {
                     group.lost_on = Some(server);
                     self.unproven.update(*id, |may_be_lost| *may_be_lost = true);
                 }
+                if may_hide_shares
+                    && group.lost_on.is_some()
+                    && !planted!("unsurveyed-server-had-no-twin")
+                {
+                    group.exposure.doubt();
+                }
                 group.shares.remove(&server);
                 group.exposure.retire(server);
             }
@@ -96,15 +103,24 @@ impl Groups {
         {
             self.uncover(server);
         }
-        let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
-        // A lost server's rack is known only by its number, which a server of another rack may get.
-        let counts = |&at: &usize| before.lists(at) || !planted!("lost-number-changes-its-rack");
-        if after.members().filter(counts).any(has_joined_a_rack) {
-            for (_, Group { exposure, .. }) in
-                self.living.select(|it| !it.exposure.pairs.is_empty())
-            {
-                exposure.may_share_racks |= !planted!("new-rack-goes-unchecked");
-            }
+        self.follow_racks(before, after);
+    }
+
+    /// Doubts the pairs that may have come to lie in one rack. A new server has none, and no client knows it without its rack.
+    fn follow_racks(&mut self, before: &Map, after: &Map) {
+        let changed =
+            Vec::from_iter(after.numbers().filter(|&at| before.rack(at) != after.rack(at)));
+        if changed.is_empty() {
+            return;
+        }
+        // A sealer that has yet to hear of this may still open a share on either server.
+        let unites_members = changed.iter().any(|&at| {
+            before.lists(at) && before.members().any(|it| come_together(at, it, before, after))
+                || planted!("new-server-shares-racks")
+        });
+        for (_, Group { exposure, .. }) in self.living.select(|it| !it.exposure.pairs.is_empty()) {
+            exposure.follow_racks(&changed, before, after);
+            exposure.may_share_racks |= unites_members && !planted!("new-rack-goes-unchecked");
         }
     }
 
@@ -302,8 +318,10 @@ impl Groups {
     }
 
     fn doubt_all(&mut self, server: usize) {
+        self.now.uncoverings += 1;
         for (_, group) in self.living.select(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
+            group.exposure.doubt();
         }
     }
 }

@@ -5,8 +5,9 @@ play!("moves/lost-index", "5 servers, steady: a join 1h; [a seal 0|a seal 0,1|a 
     leader killed 3s; blank 2,3,4 1s; safe; [wait 40s|down 1 60s; wait 50s; b may read 0; wait 20s]; b read 0; a tidy; a free 0; a tidy");
 
 // A dead leader has left a moved part of parcel 2 there too, and that parcel is freed before the index is lost.
+// Its first seal is that of a booking.
 play!("moves/lost-index-beside-garbage", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*10; add 2,3,4; wait 20s; add 0; a seal 0;
-    b grab 2*40,3*40,4*40; & at verb leader 1 0 crash 0s seal.finish then leader killed 20s; drain 0; wait 9s; await; a free 2;
+    b grab 2*40,3*40,4*40; & [wait 0s|at verb leader 1 0 pause 0s move] then at verb leader 1 0 crash 0s seal.finish then leader killed 20s; drain 0; wait 9s; await; a free 2;
     blank 2,3,4 1s; safe; wait 70s; c read 2; c read 0; a tidy");
 
 // A moved part is lost with its index. The server on which that copy was first sealed still answers.

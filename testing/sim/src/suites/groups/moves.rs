@@ -299,9 +299,10 @@ play!(
 );
 
 // The host that a distant leader has in mind begins to drain before that leader has a seat there. The root has no page.
+// With three parcels, the other hosts have the bookings for the index.
 play!(
     "moves/host-is-removed-in-a-drain",
-    "4 servers, steady: a join 1h; a seal 0,1*9,3*9; leader far 100ms from 2; drain 0; wait 700ms; drain 2; bare 2 9s; remove 2,0; a tidy"
+    "4 servers, steady: a join 1h; [a seal 0,1*9,3*9|3 times a seal 0,1*3,3*3]; leader far 100ms from 2; drain 0; wait 700ms; drain 2; bare 2 9s; remove 2,0; a tidy"
 );
 
 // A drained server is down for a while, and comes back blank or is given up. No group needs it.

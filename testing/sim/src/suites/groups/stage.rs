@@ -1,5 +1,6 @@
 //! Performs a play: its clients' calls, and its demands on the pool.
 
+mod copies;
 mod demands;
 mod runner;
 mod troubles;

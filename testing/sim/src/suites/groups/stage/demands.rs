@@ -31,7 +31,7 @@ const RENEWAL: Duration = ms(500);
 const FOR_GOOD: Time = ms(3_000_000);
 
 /// The first word of each page that an audit finds sealed, except in an index. A share of those is left if any is.
-fn sealed_words(world: &World) -> Vec<u64> {
+pub(super) fn sealed_words(world: &World) -> Vec<u64> {
     let (state, node, mut words) = (world.council.state.borrow(), &world.node, Vec::new());
     let indexes = state
         .groups()
@@ -94,6 +94,8 @@ impl Stage {
                 self.expect_count("parcel_gone", "groups live", living, words.number() as u64);
             }
             "whole" => self.expect_whole(words.span()).await,
+            "lacking" => self.expect_lacking(job(), words.number() as u64, words.span()).await,
+            "never-none" => self.expect_no_zero(job(), words.span()).await,
             "holds" => {
                 let pages = sealed_pages(&self.pool[words.number()]);
                 self.expect_count(
@@ -159,38 +161,6 @@ impl Stage {
             _ => return false,
         }
         true
-    }
-
-    /// Waits until each page of each pair lies in two racks, on servers that answer. That may take so long.
-    async fn expect_whole(&self, limit: Duration) {
-        let (world, due) = (self.world(), self.world().now() + limit);
-        let is_whole = || {
-            let (map, oracle) = (wardens::map(world), self.oracle());
-            let answering = self
-                .pool
-                .iter()
-                .filter(|it| !it.is_removed.get() && it.node.closed_until() <= world.now());
-            let held = Vec::from_iter(answering.map(|it| (it.index, sealed_words(it))));
-            let mut pairs = oracle
-                .runs
-                .keys()
-                .flat_map(|&it| oracle.kept(it, world.now()))
-                .filter(|it| it.1.is_pair);
-            pairs.all(|(_, pair)| {
-                pair.words.iter().all(|word| {
-                    let servers =
-                        held.iter().filter(|(_, words)| words.contains(word)).map(|it| it.0);
-                    let racks = servers.map(|at| map.rack(at).ok_or(at));
-                    std::collections::BTreeSet::from_iter(racks).len() > 1
-                })
-            })
-        };
-        while !is_whole() {
-            if world.now() > due {
-                world.fail("late_repair", format!("a pair still lacks a copy after {limit:?}"));
-            }
-            world.sleep(ms(200)).await;
-        }
     }
 
     /// Demands that a server's table stays empty for so long.
@@ -268,6 +238,7 @@ impl Stage {
             }
             world.sleep(ms(1_000)).await;
         }
+        self.expect_repairs().await;
         self.play("z start; wait 2s").await;
         for (name, group) in names {
             let is_kept = |(key, member): (
