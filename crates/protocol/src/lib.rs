@@ -59,7 +59,7 @@ pub use base::ids::{LeaseId, SERVERS_MAX, ServerId};
 pub use base::runtime::{Instant, Runtime};
 pub use base::server_set::ServerSet;
 pub use base::server_table::ServerTable;
-pub use client::driver::{AddressListener, SessionListener, run_warden};
+pub use client::driver::{AddressListener, DialQueue, DialReason, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, Survey, UndrivenServer};
 pub use connection::{Connection, Server};

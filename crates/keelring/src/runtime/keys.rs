@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::Background;
+use keelring_protocol::{Background, DialQueue, DialReason};
 use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
 use tokio::sync::oneshot;
 
-use super::OsRuntime;
+use super::{OsRuntime, machine};
 use crate::Pool;
 use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
@@ -62,7 +62,9 @@ pub(crate) fn reload(pool: &Pool, was_asked: bool) {
     if (has_changed || was_asked && keyring.has_seen_a_change())
         && let Ok(runtime) = OsRuntime::new()
     {
+        let (dials, clock) = (DialQueue::default(), machine(0, 0, Arc::default()));
         let show = async |server: usize| {
+            dials.turn(&*clock, DialReason::Chance).await;
             Dialer::new(pool.servers[server].clone(), keyring.clone())
                 .for_server(server)
                 .on_machine(pool.machine(server))

@@ -30,6 +30,9 @@ const REDIAL_MAX: Duration = Duration::from_secs(1);
 /// How often a client that reads no map asks for the voters. A new voter's silence counts only a lease later.
 const INQUIRY_PERIOD: Duration = RENEWAL.saturating_mul(3);
 
+/// So many waits of [`PATIENCE`] are given to a warden's answer.
+const PATIENT_WAITS: u32 = 3;
+
 pub(crate) struct Pleader {
     client: u64,
     pool: Rc<KnownPool>,
@@ -103,9 +106,20 @@ impl Pleader {
     }
 
     async fn inquire(&self, address: String) {
-        let voters = within(&*self.runtime, 3 * PATIENCE, self.dialer.voters(&address)).await;
+        let voters = self.patiently(self.dialer.voters(&address)).await;
         self.named.borrow_mut().extend(voters.flatten().into_iter().flatten());
         self.listed.notify();
+    }
+
+    /// Waits for a warden. The time by which this thread is late does not count against that.
+    async fn patiently<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
+        let (runtime, mut answer) = (&*self.runtime, pin!(answer));
+        for _ in 0..PATIENT_WAITS {
+            if let Some(answer) = within(runtime, PATIENCE, &mut answer).await {
+                return Some(answer);
+            }
+        }
+        None
     }
 
     /// Tells the wardens that the client has closed. The seats that it could not release then expire early.
@@ -121,7 +135,7 @@ impl Pleader {
             let hello = Hello { client: self.client, serial: self.serial.get() + 1 };
             self.serial.set(hello.serial);
             let (began, dialling) = (self.runtime.now(), self.dialer.dial(&address, hello));
-            if let Some(line) = within(&*self.runtime, 3 * PATIENCE, dialling).await.flatten() {
+            if let Some(line) = self.patiently(dialling).await.flatten() {
                 self.plea().iter().for_each(|plea| line.send(plea));
                 self.lines.borrow_mut().insert(address.clone(), Some(line.clone()));
                 line.broken().await;
@@ -132,7 +146,7 @@ impl Pleader {
             }
             let jitter = Duration::from_micros(self.runtime.random(pause.as_micros() as u64));
             let retry_at = began + (pause + jitter) / 2;
-            let has_lasted = self.runtime.now() > began + 3 * PATIENCE;
+            let has_lasted = self.runtime.now() > began + PATIENT_WAITS * PATIENCE;
             pause = if has_lasted { RECONNECT } else { REDIAL_MAX.min(2 * pause) };
             self.runtime.sleep_until(retry_at).await;
         }

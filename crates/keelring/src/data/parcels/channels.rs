@@ -1,5 +1,6 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
+use std::cell::Cell;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use keelring_verbs::channel::{Direction, Extent};
 
 use crate::data::store::{Attempt, BlockingStore, classify};
 use crate::data::transfer::{TransferPlan, attempt};
-use crate::os::clock;
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{Error, LeaseId, Result, StoreOptions};
 
@@ -25,6 +26,8 @@ pub(super) struct ChannelReader<'a> {
     pub until: Instant,
     /// Whether other parcels wait while a server is asked about one.
     is_batch: bool,
+    /// The servers that the attempt has meant to read.
+    prepared: &'a Cell<ServerSet>,
 }
 
 /// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
@@ -34,8 +37,8 @@ pub(super) fn patiently<T>(
     mut work: impl AsyncFnMut(&ChannelReader<'_>) -> Attempt<T>,
 ) -> Result<T> {
     let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
-    let channels =
-        ChannelReader { shared, began: clock::now(), until: store.until(), is_batch: false };
+    let (began, until, prepared) = (clock::now(), store.until(), &Cell::default());
+    let channels = ChannelReader { shared, began, until, is_batch: false, prepared };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -48,7 +51,23 @@ impl ChannelReader<'_> {
 
     /// The reader for an attempt on so many parcels.
     pub fn for_items(self, count: usize) -> Self {
+        self.prepared.take();
         ChannelReader { is_batch: count > 1, ..self }
+    }
+
+    /// Those of the attempt's servers at which it would have failed at once, had it got so far.
+    pub fn closed_servers(&self) -> ServerSet {
+        let lending: ServerSet = self.shared.cache.sites().lending().collect();
+        let is_closed = |&server: &usize| {
+            self.server(server).is_err()
+                || self.shared.io.path(server).is_some_and(|path| path.is_silent())
+        };
+        self.prepared.get().and(lending).iter().filter(is_closed).collect()
+    }
+
+    /// Whether the call must end.
+    pub fn is_over(&self) -> bool {
+        clock::now() >= self.until || waits::is_interrupted()
     }
 
     /// Until when a server may take to answer a question. One that stalls must leave time for the parcels that do not need it.
@@ -72,6 +91,10 @@ impl Remote for ChannelReader<'_> {
 
     fn prepare(&self, server: usize) {
         if self.shared.pool.load().address(server).is_some() {
+            self.prepared.update(|mut all| {
+                all |= ServerId::new(server);
+                all
+            });
             self.shared.cache.ask_for_seat(ServerId::new(server));
         }
     }

@@ -1,17 +1,15 @@
 //! Opening and reading many parcels with one call, so that they share their round trips.
 
+mod batch;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Failure, Manifest};
-use keelring_protocol::client::store::StoreError;
-use keelring_protocol::{SERVERS_MAX, ServerSet};
 
-use super::channels::{ChannelReader, patiently};
+use self::batch::for_each;
 use super::parcel::{Parcel, check_range};
 use super::report_loss;
-use crate::data::store::{Attempt, explain};
 use crate::{Client, ParcelRef, Result};
 
 /// One range of one parcel, for [`Client::read_parcels`].
@@ -49,8 +47,8 @@ pub(crate) fn open_parcels(client: &Client, references: &[ParcelRef]) -> Vec<Res
 }
 
 fn open_all(client: &Client, references: &[ParcelRef]) -> Vec<Result<Parcel>> {
-    let mut references: Vec<_> = references.iter().copied().map(Ok).collect();
-    let manifests = for_each(client, &mut references, async |channels, references, silent| {
+    let references = references.iter().map(|&at| Ok((at.server(), at)));
+    let manifests = for_each(client, references, async |channels, references, silent| {
         let references: Vec<_> = references.into_iter().map(|at| *at).collect();
         Manifest::load_all(channels, &references, silent).await
     });
@@ -78,11 +76,12 @@ fn loss_for_each<T>(client: &Client, items: usize) -> Option<Vec<Result<T>>> {
 
 /// Each attempt both opens and reads, so a parcel that cannot be opened holds up no other read.
 fn read_all(client: &Client, reads: &mut [ParcelRead<'_>]) -> Vec<Result<()>> {
-    let in_range = reads
-        .iter_mut()
-        .map(|read| check_range(&read.reference, read.offset, read.into.len()).map(|()| read));
+    let in_range = reads.iter_mut().map(|read| {
+        check_range(&read.reference, read.offset, read.into.len())?;
+        Ok((read.reference.server(), read))
+    });
     let mut opened = BTreeMap::<ParcelRef, Result<Manifest, Failure>>::new();
-    for_each(client, &mut Vec::from_iter(in_range), async |channels, reads, silent| {
+    for_each(client, in_range, async |channels, reads, silent| {
         let closed = reads.iter().filter(|read| read.open.is_none()).map(|read| read.reference);
         let closed = closed.filter(|at| !matches!(opened.get(at), Some(Ok(_))));
         let closed = Vec::from_iter(BTreeSet::from_iter(closed));
@@ -101,61 +100,4 @@ fn read_all(client: &Client, reads: &mut [ParcelRead<'_>]) -> Vec<Result<()>> {
         outcomes.iter_mut().filter(|it| it.is_ok()).zip(ends).for_each(|(it, end)| *it = end);
         Ok(outcomes)
     })
-}
-
-/// Repeats `work` on the items that have no result yet, until the client's deadline. The work is
-/// told which servers are silent, so that it can finish the items that need none of them.
-///
-/// Finding out about any other server can take until the deadline. So each round first finishes the
-/// items that need only servers which the client can use now.
-fn for_each<I, T>(
-    client: &Client,
-    items: &mut [Result<I>],
-    mut work: impl AsyncFnMut(
-        &ChannelReader<'_>,
-        Vec<&mut I>,
-        ServerSet,
-    ) -> Attempt<Vec<Result<T, Failure>>>,
-) -> Vec<Result<T>> {
-    let mut results: Vec<_> =
-        items.iter().map(|item| item.as_ref().err().map(|why| Err(why.repeat()))).collect();
-    let round = async |channels: &ChannelReader<'_>| {
-        let mut silent: ServerSet =
-            (0..SERVERS_MAX).filter(|&server| !channels.is_usable(server)).collect();
-        let mut is_first_pass = true;
-        while results.iter().any(Option::is_none) {
-            let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
-            let (items, results): (Vec<_>, Vec<_>) = left.unzip();
-            let items = items.into_iter().flatten().collect();
-            let channels = &channels.for_items(results.len());
-            let outcomes = match work(channels, items, silent).await {
-                Err(StoreError::Refused(Refusal::Unreachable(more)))
-                    if more.iter().any(|at| !silent.contains(at)) =>
-                {
-                    silent |= more;
-                    continue;
-                }
-                outcomes => outcomes?,
-            };
-            let (mut needed, mut is_moving) = (ServerSet::default(), false);
-            for (result, outcome) in results.into_iter().zip(outcomes) {
-                match outcome {
-                    Err(Failure::Refused(Refusal::Unreachable(server))) => needed |= server,
-                    Err(Failure::MOVING) => is_moving = true,
-                    _ => *result = Some(outcome.map_err(|why| explain(channels.shared, why))),
-                }
-            }
-            if std::mem::take(&mut is_first_pass) {
-                silent = ServerSet::default();
-            } else if !needed.is_empty() {
-                return Err(StoreError::Refused(Refusal::Unreachable(needed)));
-            } else if is_moving {
-                return Err(Failure::MOVING.into());
-            }
-        }
-        Ok(())
-    };
-    let ending = client.shared().and_then(|shared| patiently(shared, round));
-    let unfinished = || Err(ending.as_ref().expect_err("an item has no result").repeat());
-    results.into_iter().map(|result| result.unwrap_or_else(unfinished)).collect()
 }

@@ -365,6 +365,10 @@ impl Homes {
                     && !is_special
                     && !planted!("cut-off-client-dials-everywhere"),
             );
+            let is_a_chance = !is_special && (record.is_long_shot.get() || !host.is_home);
+            if record.is_a_chance.replace(is_a_chance) && is_called {
+                record.directed.notify();
+            }
             if need.is_some() && refiller.cache().lease(server).is_none() {
                 refiller.add_server(server);
             }
