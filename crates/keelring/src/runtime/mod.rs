@@ -18,11 +18,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use futures_util::future::{Either, FutureExt, join, join_all, select};
 use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::{Background, ClientConfig};
+use keelring_protocol::{Background, ClientConfig, planted};
+use keelring_verbs::Silence;
 use keelring_verbs::event_loop::{Watched, sleep, spawn};
 use tokio::sync::oneshot;
 
@@ -160,15 +162,17 @@ enum Ending {
     Stalled,
 }
 
-/// Ends when a closing client should give a server up.
+/// Ends when a closing client should give a server up. The time by which this thread is late does not count.
 async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Ending {
-    let began = clock::now();
-    let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
+    const LOOK: Duration = CLOSE_SILENCE.checked_div(10).unwrap();
+    let step = if planted!("own-lateness-ends-a-close") { Duration::MAX } else { LOOK + LOOK / 4 };
+    let mut waited = Silence::new(clock::now(), step);
+    let (mut answered, mut moved, mut seen) = (Duration::ZERO, Duration::ZERO, 0);
     loop {
-        sleep(CLOSE_SILENCE / 10).await;
-        let (now, releasing) = (clock::now(), counters.releasing.get());
+        sleep(LOOK).await;
+        let (now, releasing) = (waited.look(clock::now()), counters.releasing.get());
         // A node that keeps crashing never becomes usable, so its answers count only for a while.
-        let is_back = listener.is_resumed() && now < began + 2 * CLOSE_SILENCE;
+        let is_back = listener.is_resumed() && now < 2 * CLOSE_SILENCE;
         if is_back || counters.problem.load().is_none() {
             answered = now;
         }
@@ -176,9 +180,7 @@ async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Endin
             moved = now;
         }
         // A server that is still being opened has none of our pages, and at most an empty seat.
-        if now >= answered + CLOSE_SILENCE
-            || !listener.is_seated() && now >= began + CLOSE_SILENCE / 4
-        {
+        if now >= answered + CLOSE_SILENCE || !listener.is_seated() && now >= CLOSE_SILENCE / 4 {
             return Ending::Silent;
         } else if now >= moved + CLOSE_STALL {
             return Ending::Stalled;

@@ -19,6 +19,9 @@ const OUTAGE: Duration = Duration::from_millis(200);
 pub enum Trouble {
     /// The link breaks once, late in a close, and is soon back.
     Hiccup,
+    /// The link breaks in a close, and the client's own thread then gets no processor for a while.
+    #[allow(dead_code, reason = "the tests of the logger do not use it")]
+    LateHiccup,
     /// The CAS with which a close leaves the seat is executed, and then the link breaks.
     #[allow(dead_code, reason = "only the tests of the logger use it")]
     LastReplyLost,
@@ -51,6 +54,9 @@ impl Interceptor for BadLink {
     fn before_connect(&self) -> Pending<'_, Result<(), ConnectError>> {
         Box::pin(async {
             if self.has_broken.get() {
+                if matches!(self.trouble, Trouble::LateHiccup) {
+                    std::thread::sleep(SLOW_CLOSE);
+                }
                 sleep(OUTAGE).await;
             }
             Ok(())
@@ -70,6 +76,9 @@ impl Interceptor for BadLink {
                     sleep(SLOW_CLOSE).await;
                     Err(InDoubt("a hiccup".into()))
                 })
+            }
+            Trouble::LateHiccup if is_at("vacate") && !self.has_broken.replace(true) => {
+                Box::pin(async { Err(InDoubt("a hiccup".into())) })
             }
             // The first such step ends the ledger, and the second ends the lease.
             Trouble::LastReplyLost if is_at("vacate") && self.has_broken.replace(true) => {

@@ -57,3 +57,13 @@ fn lists_that_have_timed_out_read_no_more() {
     std::thread::sleep(DELAY);
     assert_eq!(reads.load(Relaxed), before);
 }
+
+#[test]
+fn a_close_does_not_blame_its_own_lateness_on_the_server() {
+    let fixture = Fixture::new(1, crate::small(100));
+    let options = crate::bad_link::options(crate::bad_link::Trouble::LateHiccup);
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let _held = client.grab_within(keelring_harness::fixture::TIMEOUT).unwrap();
+    client.close().unwrap();
+    fixture.assert_all_free();
+}

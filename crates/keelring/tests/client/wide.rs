@@ -1,10 +1,14 @@
 //! Pools with more than 32 servers, or with high numbers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Format};
-use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Pool};
+use keelring::{Busy, Client, Error, Options, PAGE_SIZE, ParcelRead, Pool};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
+use keelring_harness::intercept::{Interceptor, intercepted};
+use keelring_verbs::{ConnectError, InDoubt, Pending, Replies, Session, WorkList};
 
 use crate::{ids, small};
 
@@ -68,4 +72,61 @@ fn servers_whose_numbers_share_their_low_bits_stay_apart() {
 
     pool.servers.push("127.0.0.1:1".into());
     assert!(pool.check().unwrap_err().to_string().contains("1 to 1024 addresses"));
+}
+
+/// When each server was first dialled, since the test has begun to note that.
+type Dials = Arc<Mutex<Option<BTreeMap<usize, Instant>>>>;
+
+/// Makes each noted dial take a while.
+struct SlowDial(usize, Dials);
+
+impl Interceptor for SlowDial {
+    type SessionState = ();
+
+    fn before_connect(&self) -> Pending<'_, Result<(), ConnectError>> {
+        let note = |all: &mut BTreeMap<_, _>| _ = all.entry(self.0).or_insert_with(Instant::now);
+        let is_noted = self.1.lock().unwrap().as_mut().map(note).is_some();
+        Box::pin(async move {
+            keelring_verbs::event_loop::sleep(SLOW_DIAL * is_noted.into()).await;
+            Ok(())
+        })
+    }
+
+    fn post<'a>(
+        &'a self,
+        (): &'a (),
+        inner: &'a dyn Session,
+        work: WorkList,
+    ) -> Pending<'a, Result<Replies, InDoubt>> {
+        inner.post(work)
+    }
+}
+
+const SLOW_DIAL: Duration = Duration::from_millis(200);
+
+#[test]
+fn a_wide_read_opens_a_few_dozen_servers_at_a_time() {
+    const SERVERS: usize = 90;
+    let fixture = Fixture::with_warden(SERVERS, small(8));
+    let writer = fixture.client();
+    let (group, mut pages) = (writer.join_group("job", TIMEOUT).unwrap(), drain(&writer));
+    let parcels = Vec::from_iter(pages.extract_if(.., |page| page.index() == 0).map(|mut page| {
+        page.write(0, &[page.server() as u8]).unwrap();
+        (page.server() as u8, group.seal(b"", &mut vec![page], 1).unwrap())
+    }));
+    assert_eq!(parcels.len(), SERVERS);
+
+    let (dials, mut bytes) = (Dials::default(), [[u8::MAX]; SERVERS]);
+    let noted = dials.clone();
+    let intercept = move |server, inner| intercepted(inner, SlowDial(server, noted.clone()));
+    let options = Options::default().with_intercept(Some(Arc::new(intercept)));
+    let reader = Client::connect(&fixture.pool, options).unwrap();
+    let began = Instant::now();
+    dials.lock().unwrap().replace(BTreeMap::new());
+    let reads = parcels.iter().zip(&mut bytes).map(|(it, into)| ParcelRead::new(it.1, 0, into));
+    reader.read_parcels(reads).into_iter().for_each(Result::unwrap);
+    assert!(parcels.iter().zip(bytes).all(|(parcel, read)| [parcel.0] == read));
+    // A busy machine only makes the last dial later.
+    let last = dials.lock().unwrap().take().unwrap().into_values().max().unwrap();
+    assert!(last - began >= SLOW_DIAL, "the last dial began after {:?}", last - began);
 }

@@ -83,6 +83,8 @@ pub(crate) struct Process {
     pub replies_cut: Outage,
     /// What the process's own link adds to a round trip.
     pub slow_link: Slowness,
+    /// How late its timers fire, because its machine is short of processor time.
+    pub lateness: Cell<Duration>,
     /// What the process's own link carries of its sessions' requests and replies.
     pub own_link: Network,
     /// The times in which a fault of its own link kept it from renewing.
@@ -158,6 +160,7 @@ impl Process {
             requests_cut: Outage::default(),
             replies_cut: Outage::default(),
             slow_link: Slowness::default(),
+            lateness: Cell::default(),
             own_link: Network::default(),
             cuts: RefCell::default(),
             session_ended_at: Cell::default(),
@@ -330,7 +333,8 @@ impl Runtime for Process {
     }
 
     fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
-        Box::pin(self.env.executor.sleep_until(self.time_of(deadline).max(self.time() + WAKE)))
+        let due = self.time_of(deadline).max(self.time() + WAKE);
+        Box::pin(self.env.executor.sleep_until(due + self.lateness.get()))
     }
 
     fn yield_now(&self) -> Pending<'_, ()> {

@@ -57,12 +57,13 @@ impl ChannelReader<'_> {
 
     /// Those of the attempt's servers at which it would have failed at once, had it got so far.
     pub fn closed_servers(&self) -> ServerSet {
-        let lending: ServerSet = self.shared.cache.sites().lending().collect();
+        // A draining server may turn out to be absent.
+        let draining: ServerSet = self.shared.cache.sites().draining().collect();
         let is_closed = |&server: &usize| {
             self.server(server).is_err()
                 || self.shared.io.path(server).is_some_and(|path| path.is_silent())
         };
-        self.prepared.get().and(lending).iter().filter(is_closed).collect()
+        self.prepared.get().without(draining).iter().filter(is_closed).collect()
     }
 
     /// Whether the call must end.

@@ -24,6 +24,7 @@ scene!("homes/early-return", 0..96, |seed, traced| run_return(
     4_750 + seed % 8 * 125
 ));
 scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
+scene!("homes/restart-under-readers", 0..6, run_restart_under_readers);
 scene!("homes/restart-in-a-crowd", 0..30, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
 
 const SERVERS: usize = 16;
@@ -189,5 +190,24 @@ fn run_restart(seed: u64, traced: bool, clients: usize, volunteers_max: usize) -
         }
         let is_cheap = wide.len() <= volunteers_max && !wardens::is_unstamped(host);
         require(world, is_cheap, format!("{} clients have opened every server", wide.len()));
+    })
+}
+
+/// Many clients need a node that restarts, and no warden runs. All are back in time, and few open every server.
+fn run_restart_under_readers(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, host) = (&pool[0], &pool[1]);
+        let readers = [(); 24].map(|()| Tenant::start(None, pool));
+        world.sleep(ms(2_000)).await;
+        host.node.restart(world.now(), ms(1_000));
+        let (back_at, mut wide) = (world.now() + ms(1_000), BTreeSet::new());
+        while world.now() < back_at + RETURN {
+            readers.iter().for_each(|it| it.facets[0].cache.ask_for_seat(host.id()));
+            wide.extend((0..readers.len()).filter(|&at| readers[at].open().len() > 8));
+            world.sleep(ms(20)).await;
+        }
+        let are_back = readers.iter().all(|it| it.seats().contains(&host.index));
+        require(world, are_back, "a server is not in use a second after its return".into());
+        require(world, wide.len() == 1, format!("{} clients have opened every server", wide.len()));
     })
 }

@@ -22,6 +22,8 @@ scene!("homes/cut-off", 0..24, |seed, traced| {
 scene!("homes/cut-off-from-a-far-server", 0..2, |seed, traced| {
     run_cut_off(seed, traced, Some((ms(210), 300)))
 });
+scene!("homes/wide-cut", 0..4, |seed, traced| run_wide_cut(seed, traced, Duration::ZERO));
+scene!("homes/wide-cut-without-time", 0..4, |seed, traced| run_wide_cut(seed, traced, ms(40)));
 scene!("homes/stalls", 0..8, run_stalls);
 scene!("homes/uneven-stalls", 0..8, run_uneven_stalls);
 // A third of these seeds fail, which is a known issue.
@@ -81,6 +83,34 @@ fn run_cut_off(seed: u64, traced: bool, distant: Option<(Duration, u32)>) -> Out
             }
         }
         require(world, false, "the server that is back is not used".into());
+    })
+}
+
+/// A hungry client loses all of 400 servers, and one comes back. If the client's timers are prompt, that may be any.
+/// If they are late, the client dials little, and its own pages' server still does not wait behind the others.
+fn run_wide_cut(seed: u64, traced: bool, lateness: Duration) -> Outcome {
+    let scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 8, 1, 8) };
+    World::run_pool(vec![scenario; 400], traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        tenant.fill(1).await;
+        let first = match lateness.is_zero() {
+            true => world.rng.within(0..=pool.len() - 1),
+            false => tenant.lenders().pop_first().expect("it holds a page"),
+        };
+        let back_at = world.now() + ms(15_000) + world.rng.up_to(ms(1_600));
+        for host in pool {
+            let span = if host.index == first { back_at - world.now() } else { ms(400_000) };
+            host.node.away.begin(world.now(), span);
+        }
+        ask(&tenant, ms(8_000)).await;
+        tenant.facets.iter().for_each(|facet| facet.process.lateness.set(lateness));
+        let before = dials(pool);
+        ask(&tenant, ms(6_000)).await;
+        let (rate, most) = ((dials(pool) - before) / 6, if lateness.is_zero() { 600 } else { 50 });
+        require(world, rate < most, format!("it dials {rate} times a second"));
+        ask(&tenant, back_at - world.now()).await;
+        let is_served = ask(&tenant, RETURN - ms(20)).await.is_some();
+        require(world, is_served, "the server that is back is not used".into());
     })
 }
 

@@ -190,3 +190,50 @@ where
         Ok(obstacles)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shared::Shared;
+    use crate::{Options, Pool, with_deadline};
+
+    const SERVERS: usize = 100;
+
+    /// How many attempts a batch makes, if each stops at the first of the servers that it does not know to be silent.
+    fn attempts(shared: &Shared, deadline: Duration, prepared: usize) -> usize {
+        let mut count = 0;
+        let work = async |channels: &ChannelReader<'_>, _: Vec<&mut ()>, silent: ServerSet| {
+            count += 1;
+            (0..prepared).for_each(|server| channels.prepare(server));
+            match (0..SERVERS).find(|&server| !silent.contains(server)) {
+                Some(server) => unreachable(ServerSet::only(server)),
+                None => Ok(vec![Ok(())]),
+            }
+        };
+        let mut batch = Batch { entries: vec![Entry::Open(0, ())], work };
+        let attempt = async |channels: &ChannelReader<'_>| {
+            Ok(batch.attempt(channels, |_| true, ServerSet::default()).await.is_ok())
+        };
+        with_deadline(deadline, || patiently(shared, attempt)).unwrap();
+        count
+    }
+
+    /// A client that has no session, and so dials nothing.
+    fn with_client(test: impl FnOnce(&Shared)) {
+        let addresses = Vec::from_iter((1..=SERVERS).map(|port| format!("127.0.0.1:{port}")));
+        let shared =
+            Shared::register(&Pool::new("silent", addresses), &Options::default()).unwrap();
+        test(&shared);
+        shared.unregister();
+    }
+
+    #[test]
+    fn no_attempt_begins_again_after_the_deadline() {
+        with_client(|shared| assert_eq!(attempts(shared, Duration::ZERO, 0), 1));
+    }
+
+    #[test]
+    fn one_attempt_names_every_closed_server() {
+        with_client(|shared| assert_eq!(attempts(shared, Duration::from_secs(3_600), SERVERS), 2));
+    }
+}
