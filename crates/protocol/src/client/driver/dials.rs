@@ -16,10 +16,13 @@ use std::time::Duration;
 use crate::base::notify::Notify;
 use crate::{Instant, Runtime, planted};
 
-/// A lane begins so many dials in a step of this length. A thread that has the time thus gets through
-/// the largest pool in half of the time between two knocks.
-const STEP_DIALS: usize = 8;
+/// A step has this length, and at first so many dials.
 const STEP: Duration = Duration::from_millis(2);
+const STEP_DIALS: usize = 8;
+
+/// Each step that ends in time adds as many to the next, up to this. Without a board, a client must open the whole
+/// pool before it can say that the pool is empty.
+const STEP_DIALS_MAX: usize = 64;
 
 /// An idle machine's timers, and one step's own handshakes, can make the thread this late.
 const SLACK: Duration = Duration::from_millis(4);
@@ -56,8 +59,9 @@ pub struct DialQueue([Lane; 3]);
 
 #[derive(Default)]
 struct Lane {
-    /// When the present step ends, and how many dials it has left.
+    /// When the present step ends, how many dials it has, and how many of those are left.
     ends_at: Cell<Instant>,
+    size: Cell<usize>,
     left: Cell<usize>,
     /// Whether the step has been prolonged by a rest.
     rests: Cell<bool>,
@@ -77,7 +81,7 @@ impl DialQueue {
         if lane.waiters.borrow().len() > 1 {
             place.1.notified().await;
         } else if runtime.now() >= lane.ends_at.get() {
-            lane.begin_step(runtime.now());
+            lane.begin_step(runtime.now(), STEP_DIALS);
         }
         if lane.left.get() == 0 {
             runtime.sleep_until(lane.ends_at.get()).await;
@@ -88,7 +92,8 @@ impl DialQueue {
                 lane.ends_at.set(runtime.now() + rest);
                 runtime.sleep_until(lane.ends_at.get()).await;
             }
-            lane.begin_step(runtime.now());
+            let kept = if late.is_zero() && !lane.rests.get() { lane.size.get() } else { 0 };
+            lane.begin_step(runtime.now(), STEP_DIALS_MAX.min(kept + STEP_DIALS));
         }
         lane.left.update(|left| left - 1);
     }
@@ -101,9 +106,10 @@ impl std::fmt::Debug for DialQueue {
 }
 
 impl Lane {
-    fn begin_step(&self, now: Instant) {
+    fn begin_step(&self, now: Instant, size: usize) {
         self.ends_at.set(now + STEP);
-        self.left.set(STEP_DIALS);
+        self.size.set(size);
+        self.left.set(size);
         self.rests.set(false);
     }
 }
