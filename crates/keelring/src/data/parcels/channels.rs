@@ -26,6 +26,8 @@ pub(super) struct ChannelReader<'a> {
     pub until: Instant,
     /// Whether other parcels wait while a server is asked about one.
     is_batch: bool,
+    /// Whether the call opens many servers. One class of channels then costs half as many handshakes and files as two.
+    is_wide: bool,
     /// The servers that the attempt has meant to read.
     prepared: &'a Cell<ServerSet>,
 }
@@ -38,7 +40,8 @@ pub(super) fn patiently<T>(
 ) -> Result<T> {
     let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
     let (began, until, prepared) = (clock::now(), store.until(), &Cell::default());
-    let channels = ChannelReader { shared, began, until, is_batch: false, prepared };
+    let channels =
+        ChannelReader { shared, began, until, is_batch: false, is_wide: false, prepared };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -53,6 +56,11 @@ impl ChannelReader<'_> {
     pub fn for_items(self, count: usize) -> Self {
         self.prepared.take();
         ChannelReader { is_batch: count > 1, ..self }
+    }
+
+    /// The reader for a call that opens many servers, or not.
+    pub fn widened(self, is_wide: bool) -> Self {
+        ChannelReader { is_wide, ..self }
     }
 
     /// Those of the attempt's servers at which it would have failed at once, had it got so far.
@@ -164,6 +172,7 @@ impl Remote for ChannelReader<'_> {
     ) -> Attempt<()> {
         let (mut plan, mut known) =
             (TransferPlan::new(Direction::Read, self.until - clock::now()), BTreeMap::new());
+        plan.is_bulk = self.is_wide;
         let before_fence = first.len();
         for (number, (spans, mut into)) in
             first.into_iter().chain([(last.0, &mut *last.1)]).enumerate()

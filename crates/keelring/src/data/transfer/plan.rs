@@ -21,13 +21,16 @@ pub(crate) struct TransferPlan {
     deadline: Instant,
     /// How many bytes the transfer moves.
     pub(super) len: usize,
+    /// Whether it takes the bulk channels, however few those bytes are.
+    pub is_bulk: bool,
 }
 
 impl TransferPlan {
     /// A transfer that begins now, and moves nothing so far.
     pub fn new(direction: Direction, deadline: Duration) -> TransferPlan {
         let began = clock::now();
-        TransferPlan { direction, jobs: Vec::new(), began, deadline: began + deadline, len: 0 }
+        let deadline = began + deadline;
+        TransferPlan { direction, jobs: Vec::new(), began, deadline, len: 0, is_bulk: false }
     }
 
     /// Adds `len` bytes at `offset` of a page, and the local memory for them.
@@ -131,7 +134,7 @@ impl TransferPlan {
         let mut padded = writes.flat_map(|job| &job.pieces).filter(pads);
         let is_small =
             self.len <= SMALL_BYTES_MAX && padded.nth(SMALL_BYTES_MAX / PAGE_SIZE).is_none();
-        if is_small { Class::Small } else { Class::Bulk }
+        if is_small && !self.is_bulk { Class::Small } else { Class::Bulk }
     }
 }
 

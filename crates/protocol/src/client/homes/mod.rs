@@ -36,7 +36,7 @@ use self::triage::Triage;
 use super::board::{Hint, LOOK, Level, Reader, SMALL_POOL, Sight};
 use super::cache::Refiller;
 use super::servers::{KnownPool, Need};
-use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL, TICK};
+use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL, TICK, WIDE_POOL};
 use crate::layout::{ClientId, ServerState};
 use crate::{Connection, Instant, Runtime, ServerId, planted};
 
@@ -51,6 +51,9 @@ const JOIN_TRIPS: u32 = 8;
 
 /// How many round trips a take is given. Opening another server would need twice as many.
 const TAKE_TRIPS: u32 = 6;
+
+/// For how many times its own length a costly review is followed by no other.
+const REVIEW_RESTS: u32 = 7;
 
 /// Decides on which servers a client has a session or a seat, and from which it borrows.
 pub(crate) struct Homes {
@@ -161,7 +164,9 @@ impl Homes {
     pub async fn run(&self) -> Infallible {
         let reviewing = async {
             loop {
+                let began = self.runtime.now();
                 let timer = self.runtime.sleep_until(self.review());
+                self.rest_after_review(began).await;
                 let has_choice = self.is_large.get() || self.state.borrow().triage.has_sick();
                 let alarm = has_choice.then(|| self.refiller.alarm());
                 let news = self.pool.needs_changed.notified();
@@ -175,6 +180,15 @@ impl Homes {
         };
         let reading = self.reader.run(&self.pool.map, &self.pool.needs_changed);
         join3(reviewing, reading, self.crowd.run(&self.pool.needs_changed)).await.0
+    }
+
+    /// A review costs as much as the client has servers, and each of those can ask for one. So with many servers,
+    /// reviews get only a part of the thread's time.
+    async fn rest_after_review(&self, began: Instant) {
+        let now = self.runtime.now();
+        if self.state.borrow().hosts.0.len() > WIDE_POOL && now > began {
+            self.runtime.sleep_until(now + LOOK.min(REVIEW_RESTS * (now - began))).await;
+        }
     }
 
     /// Decides, tells the cache and the drivers, and says when to do so again.

@@ -63,12 +63,12 @@ pub(super) fn for_each<I, T>(
         Ok((server, item)) => Entry::Open(server, item),
         Err(why) => Entry::Done(Err(why)),
     };
-    let (mut batch, mut has_swept) = (Batch { entries: items.map(entry).collect(), work }, false);
+    let (mut batch, mut is_wide) = (Batch { entries: items.map(entry).collect(), work }, None);
     let round = async |channels: &ChannelReader<'_>| {
-        if !std::mem::replace(&mut has_swept, true) {
-            batch.sweep(channels).await?;
+        if is_wide.is_none() {
+            is_wide = Some(batch.sweep(&channels.widened(true)).await?);
         }
-        batch.round(channels).await
+        batch.round(&channels.widened(is_wide == Some(true))).await
     };
     let ending = client.shared().and_then(|shared| patiently(shared, round));
     let result = |entry| match entry {
@@ -98,11 +98,12 @@ where
     }
 
     /// Step 1. It ends once it has asked for the last server, and leaves the rest to the rounds.
-    async fn sweep(&mut self, channels: &ChannelReader<'_>) -> Attempt<()> {
+    /// Says whether there were so many servers.
+    async fn sweep(&mut self, channels: &ChannelReader<'_>) -> Attempt<bool> {
         let mut untried = ServerSet::from_iter(self.first_servers());
         let mut queue = VecDeque::from_iter(untried.iter().filter(|&at| !channels.is_usable(at)));
         if queue.len() <= OPENINGS_MAX || planted!("call-opens-all-its-servers-at-once") {
-            return Ok(());
+            return Ok(false);
         }
         // The readers of one job would otherwise all begin at the same servers.
         queue.rotate_left(fastrand::Rng::with_seed(clock::now().0).usize(..queue.len()));
@@ -110,12 +111,12 @@ where
         let patience = OPENING_WAIT.min((channels.until - clock::now()) / (2 * waves));
         let mut openings = BTreeMap::<usize, Silence<Instant>>::new();
         while !queue.is_empty() && !channels.is_over() && !channels.shared.cache.is_closing() {
-            while openings.len() < OPENINGS_MAX
-                && let Some(server) = queue.pop_front()
-            {
-                openings.insert(server, Silence::new(clock::now(), LATE_LOOKS * LOOK));
+            // Each request has the background thread review all its servers, so we ask for many together.
+            if openings.len() <= OPENINGS_MAX / 2 {
+                let more = queue.drain(..queue.len().min(OPENINGS_MAX - openings.len()));
+                openings.extend(more.map(|at| (at, Silence::new(clock::now(), LATE_LOOKS * LOOK))));
+                openings.keys().for_each(|&server| channels.prepare(server));
             }
-            openings.keys().for_each(|&server| channels.prepare(server));
             let silent = unusable(channels);
             let ready = untried.without(silent);
             if ready.is_empty() {
@@ -130,13 +131,16 @@ where
             openings.retain(|&at, it| untried.contains(at) && it.look(clock::now()) < patience);
             queue.retain(|&at| untried.contains(at));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Steps 2 and 3.
     async fn round(&mut self, channels: &ChannelReader<'_>) -> Attempt<()> {
-        self.attempt(channels, |_| true, unusable(channels)).await?;
-        match self.attempt(channels, |_| true, ServerSet::default()).await? {
+        let mut obstacles = self.attempt(channels, |_| true, unusable(channels)).await?;
+        if !channels.is_over() {
+            obstacles = self.attempt(channels, |_| true, ServerSet::default()).await?;
+        }
+        match obstacles {
             Obstacles { servers, .. } if !servers.is_empty() => unreachable(servers),
             Obstacles { has_move: true, .. } => Err(Failure::MOVING.into()),
             _ => Ok(()),
