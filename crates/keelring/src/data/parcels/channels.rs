@@ -1,5 +1,6 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
+use std::cell::Cell;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use keelring_verbs::channel::{Direction, Extent};
 
 use crate::data::store::{Attempt, BlockingStore, classify};
 use crate::data::transfer::{TransferPlan, attempt};
-use crate::os::clock;
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{Error, LeaseId, Result, StoreOptions};
 
@@ -25,6 +26,10 @@ pub(super) struct ChannelReader<'a> {
     pub until: Instant,
     /// Whether other parcels wait while a server is asked about one.
     is_batch: bool,
+    /// Whether the call opens many servers. One class of channels then costs half as many handshakes and files as two.
+    is_wide: bool,
+    /// The servers that the attempt has meant to read.
+    prepared: &'a Cell<ServerSet>,
 }
 
 /// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
@@ -34,8 +39,9 @@ pub(super) fn patiently<T>(
     mut work: impl AsyncFnMut(&ChannelReader<'_>) -> Attempt<T>,
 ) -> Result<T> {
     let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
+    let (began, until, prepared) = (clock::now(), store.until(), &Cell::default());
     let channels =
-        ChannelReader { shared, began: clock::now(), until: store.until(), is_batch: false };
+        ChannelReader { shared, began, until, is_batch: false, is_wide: false, prepared };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -48,7 +54,29 @@ impl ChannelReader<'_> {
 
     /// The reader for an attempt on so many parcels.
     pub fn for_items(self, count: usize) -> Self {
+        self.prepared.take();
         ChannelReader { is_batch: count > 1, ..self }
+    }
+
+    /// The reader for a call that opens many servers, or not.
+    pub fn widened(self, is_wide: bool) -> Self {
+        ChannelReader { is_wide, ..self }
+    }
+
+    /// Those of the attempt's servers at which it would have failed at once, had it got so far.
+    pub fn closed_servers(&self) -> ServerSet {
+        // A draining server may turn out to be absent.
+        let draining: ServerSet = self.shared.cache.sites().draining().collect();
+        let is_closed = |&server: &usize| {
+            self.server(server).is_err()
+                || self.shared.io.path(server).is_some_and(|path| path.is_silent())
+        };
+        self.prepared.get().without(draining).iter().filter(is_closed).collect()
+    }
+
+    /// Whether the call must end.
+    pub fn is_over(&self) -> bool {
+        clock::now() >= self.until || waits::is_interrupted()
     }
 
     /// Until when a server may take to answer a question. One that stalls must leave time for the parcels that do not need it.
@@ -72,6 +100,10 @@ impl Remote for ChannelReader<'_> {
 
     fn prepare(&self, server: usize) {
         if self.shared.pool.load().address(server).is_some() {
+            self.prepared.update(|mut all| {
+                all |= ServerId::new(server);
+                all
+            });
             self.shared.cache.ask_for_seat(ServerId::new(server));
         }
     }
@@ -147,6 +179,7 @@ impl Remote for ChannelReader<'_> {
     ) -> Attempt<()> {
         let (mut plan, mut known) =
             (TransferPlan::new(Direction::Read, self.until - clock::now()), BTreeMap::new());
+        plan.is_bulk = self.is_wide;
         let before_fence = first.len();
         for (number, (spans, mut into)) in
             first.into_iter().chain([(last.0, &mut *last.1)]).enumerate()
