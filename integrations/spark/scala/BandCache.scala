@@ -1,12 +1,14 @@
 package org.apache.spark.shuffle.keelring
 
+import java.util.UUID
+
 /**
  * The bands of [[Index]]es that this JVM has used last. Reduce tasks run in the order of their partitions,
  * so the next ones need the same bands. A parcel never changes, so no band can be out of date.
  */
 private object BandCache {
-  /** The parcel is given by the text of its reference. */
-  case class Key(parcel: String, band: Int)
+  /** The parcel is given by the text of its reference, or by its file's name. Another context may use the same text. */
+  case class Key(context: UUID, parcel: String, band: Int)
 
   val bytesMax: Long = Runtime.getRuntime.maxMemory / 64
 

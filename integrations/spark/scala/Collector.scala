@@ -73,5 +73,5 @@ private object Collector {
   private val IdlePeriod = SECONDS.toNanos(10)
 
   /** Spark's cleaner and the pool take less than a second, but a team's count lags by two more. */
-  private val RoomDelay = SECONDS.toNanos(3)
+  val RoomDelay: Long = SECONDS.toNanos(3)
 }

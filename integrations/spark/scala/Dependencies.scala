@@ -14,6 +14,15 @@ private object Dependencies {
     all.put(shuffle, new WeakReference(dependency))
   }
 
+  def alive: List[ShuffleDependency[_, _, _]] = {
+    val found = List.newBuilder[ShuffleDependency[_, _, _]]
+    all.values.forEach(it => found ++= Option(it.get))
+    found.result()
+  }
+
+  /** The next context of this JVM uses the same numbers. */
+  def clear(): Unit = all.clear()
+
   def of(shuffle: Int): Option[ShuffleDependency[_, _, _]] =
     Option(all.get(shuffle)).flatMap[ShuffleDependency[_, _, _]](it => Option(it.get))
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture
 import java.util.concurrent.TimeUnit.MILLISECONDS
 
 import scala.collection.concurrent.TrieMap
+import scala.concurrent.Future
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
 import org.apache.spark.internal.Logging
@@ -58,11 +59,10 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   /** The executors that have failed to read from a server which answers the driver. */
   private val cutOff = TrieMap.empty[String, Unit]
 
-  private val reruns = new Reruns(tracker, tasks)
-
   // The context is complete by the first shuffle.
   private lazy val sc = SparkContext.getActive.get
   private lazy val tasks = new KeelringTasks(sc)
+  private lazy val reruns = new Reruns(sc, tracker, tasks)
   private lazy val placements = new Placements(sc)
   private lazy val collector = new Collector(sc, placements)
   @volatile private var hasShuffles = false
@@ -77,7 +77,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
     preferNoHosts()
     pool.regularly {
-      reruns.tidy()
+      if (hasShuffles) reruns.tidy()
       if (dropped.nonEmpty) sweep()
       // Other applications cannot ask this one for room.
       if (hasShuffles && collector.isDue && pool.isShort) collector.makeRoom()
@@ -85,7 +85,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     super.initializeApplication()
   }
 
-  override def registerShuffle(shuffle: Int): Unit = { tasks; localFiles; collector; hasShuffles = true }
+  override def registerShuffle(shuffle: Int): Unit = { reruns; localFiles; collector; hasShuffles = true }
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
     val next = tasks.nextId
@@ -103,6 +103,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   override def cleanupApplication(): Unit = {
     pool.closeGroup()
     pool.close()
+    Dependencies.clear()
     if (hasShuffles) pool.overflow.foreach(_.deleteAll())
   }
 
@@ -154,6 +155,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   private def missedBy(reached: Reached): Set[Int] = reached.fold(Set.empty[Int])(pool.answering -- _)
 
   private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
+    private def answer(context: RpcCallContext, reply: Future[Any]): Unit =
+      reply.onComplete(_.fold(context.sendFailure, context.reply))(ThreadUtils.sameThread)
+
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       // Any executor may get any reduce task, so one that is cut off keeps all outputs in files.
       case (Driver.MayUsePool, shuffle: Int) =>
@@ -168,9 +172,8 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         }
         context.reply(true)
       case (Driver.Summed, shuffle: Int, map: Int, output: Long, sum: Long, rows: Long, filled: BitSet) =>
-        reruns.judge(shuffle, Run(map, output, sum, rows, filled))
-          .onComplete(_.fold(context.sendFailure, context.reply))(ThreadUtils.sameThread)
-      case (Driver.Reads, shuffle: Int, task: Long, maps: Range) => context.reply(reruns.grant(shuffle, task, maps))
+        answer(context, reruns.judge(shuffle, Run(map, output, sum, rows, filled)))
+      case (Driver.Reads, shuffle: Int, task: Long, maps: Range) => answer(context, reruns.grant(shuffle, task, maps))
       case (Driver.Found, shuffle: Int, outputs: Array[(Int, Option[Long])] @unchecked) => context.reply(reruns.agrees(shuffle, outputs))
       case Driver.Samples => context.reply(samples)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
@@ -184,7 +187,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
           }
           tasks.betweenEvents {
             val servers = lost.map(_.executorId)
-            if (servers.nonEmpty) (servers ++ missed).distinct.foreach(tracker.removeOutputsOnExecutor)
+            if (servers.nonEmpty) Barriers.removeOutputsOn(tracker, (servers ++ missed).distinct)
           }.onComplete(_ => context.reply(true))(ThreadUtils.sameThread)
         }
       case (Driver.Silent, executor: String, reached: Reached @unchecked) =>

@@ -72,7 +72,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     if (isPushed(handle)) return super.getWriter(handle, map, context, metrics)
     val digest = new RowDigest(dependency(handle), map, shuffleBlockResolver)
-    def ask() = driver.askSync[Option[Boolean]](
+    def ask() = driver.askSync[String](
       (Driver.Summed, handle.shuffleId, context.partitionId(), map, digest.sum, digest.rowCount, digest.filled))
     new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), digest, context, () => ask())
   }

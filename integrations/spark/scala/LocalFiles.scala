@@ -33,5 +33,5 @@ private class LocalFiles(sc: SparkContext, tracker: MapOutputTrackerMaster, task
 
   /** Spark would otherwise spend one of a stage's four attempts to find each dead executor. */
   override def onExecutorRemoved(event: SparkListenerExecutorRemoved): Unit =
-    tasks.betweenEvents(tracker.removeOutputsOnExecutor(event.executorId))
+    tasks.betweenEvents(Barriers.removeOutputsOn(tracker, Seq(event.executorId)))
 }

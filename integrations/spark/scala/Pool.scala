@@ -2,11 +2,12 @@ package org.apache.spark.shuffle.keelring
 
 import java.io.{ByteArrayOutputStream, File}
 import java.nio.ByteBuffer
-import java.util.Base64
+import java.util.{Base64, UUID}
 import java.util.concurrent.TimeUnit.SECONDS
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.Future
+import scala.concurrent.duration.DurationLong
 import scala.util.{Success, Try}
 import scala.util.control.NonFatal
 
@@ -100,6 +101,9 @@ private class Pool(conf: SparkConf, makeRoom: () => Boolean = () => false) exten
   private val readMs = millis("spark.keelring.readTimeout", "15s")
   private val writeMs = millis("spark.keelring.writeTimeout", "15s")
 
+  /** Tells this Spark context from the JVM's earlier ones. */
+  val context: UUID = UUID.randomUUID
+
   private val names = new Names(conf)
   val overflow: Option[Overflow] = Overflow.of(conf, names)
 
@@ -153,12 +157,14 @@ private class Pool(conf: SparkConf, makeRoom: () => Boolean = () => false) exten
 
   def abandon(task: Long): Unit = attempt("free a task's pages")(Native.abandon(id, task))
 
-  /** Repeats a call that finds no room, for as long as finished shuffles are giving theirs back. */
+  /** Repeats a call that finds no room, while finished shuffles are giving theirs back. Later ones do not prolong the wait. */
   private def withRoom[T](call: => T, hasFitted: T => Boolean = (_: T) => true): Option[T] = {
     firstJoin.get()
     attempt(Pool.TakeOutput) {
       var outcome = Try(call)
-      while (!outcome.toOption.exists(hasFitted) && refusal != Why.Unavailable && makeRoom()) {
+      // This begins after the driver's first answer, which may follow a collection.
+      lazy val deadline = Collector.RoomDelay.nanos.fromNow
+      while (!outcome.toOption.exists(hasFitted) && refusal != Why.Unavailable && makeRoom() && deadline.hasTimeLeft()) {
         Thread.sleep(100)
         Native.forgetRefusal(id)
         outcome = Try(call)

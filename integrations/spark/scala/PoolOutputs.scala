@@ -111,7 +111,7 @@ private class PoolOutputs(
       var at = firstBands(number)
       for (band <- map.bands) {
         owners(at) = map
-        keys(at) = BandCache.Key(map.at.topologyInfo.get, band)
+        keys(at) = BandCache.Key(pool.context, map.at.topologyInfo.get, band)
         at += 1
       }
     }

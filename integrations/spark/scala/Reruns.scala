@@ -3,19 +3,28 @@ package org.apache.spark.shuffle.keelring
 import java.util.BitSet
 
 import scala.collection.mutable
-import scala.concurrent.Future
+import scala.concurrent.{ExecutionContext, Future}
 
-import org.apache.spark.{MapOutputTrackerMaster, SparkException}
+import org.apache.spark.{MapOutputTrackerMaster, SparkContext, SparkException}
 import org.apache.spark.scheduler.{KeelringTasks, WatchedTask}
 import org.apache.spark.util.ThreadUtils
 
 /** What a [[RowDigest]] has found in one run of a map task. The output's id is that of the task. */
 private case class Run(map: Int, output: Long, sum: Long, rows: Long, filled: BitSet)
 
+/** What becomes of a [[Run]]. These travel in messages. */
+private object Verdict {
+  val Admitted = "admitted"
+  val Refused = "refused"
+  val Needless = "needless"
+  val AskAgain = "ask again"
+}
+
 /**
  * The driver's records of all shuffles, by which no answer has rows of two unlike runs of a map task.
  *
  * Each map task tells its [[Run]] before it has an output, and each reader makes a claim before it has a row.
+ * [[CacheReaders]] count as readers too. [[LostCaches]] has the outputs of a lost cached block repeated, so that they are judged here.
  * A run with another sum is admitted only if all that came of the earlier runs can be undone:
  *
  *  1. It waits until the tasks that have a claim on its output have ended. Nothing comes of one that has failed.
@@ -25,13 +34,19 @@ private case class Run(map: Int, output: Long, sum: Long, rows: Long, filled: Bi
  *
  * Spark keeps the admitted run that ends last, however late that is. So the readers of a map task with unlike runs
  * must also agree on the run that they have found.
+ *
+ * A program may drop a shuffle and run it again, which is no fault. That begins a new record. Unless its sums are those of
+ * the earlier record, its rows may not complete what that has left: a cached RDD, a later shuffle, or a running job's result.
  */
-private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
+private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
+  private implicit val sameThread: ExecutionContext = ThreadUtils.sameThread
+
   /** A task that has made a claim. */
   private class Reader(watch: WatchedTask) {
     /** This is empty once the scheduler has dealt with the task's end. */
     var running = Option(watch)
     var hasFailed = false
+    val stage: Int = watch.stage
 
     /** The shuffle in which the task has an output. Any other task's result lives on, as a broadcast or a subquery does. */
     var wroteTo = Option.empty[Record]
@@ -53,6 +68,15 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
     var claims = List.empty[(Reader, Range)]
     var wasRead, isDropped = false
 
+    /** What the tasks have made that may have got its rows from the cache: a shuffle, or None for a result. */
+    var madeFromCache = Set.empty[Option[Record]]
+
+    /** The shuffle's dropped records of which something may be left. */
+    var earlier = List.empty[Record]
+
+    /** Once this record is dropped, the persisted RDDs that may have its rows. */
+    var caches = Set.empty[Int]
+
     /** Spark's epoch when the outputs last changed. A task of an earlier one may know the old outputs. */
     var changedAt = Long.MinValue
 
@@ -60,16 +84,38 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
 
     def readers(maps: Range => Boolean): List[Reader] = claims.collect { case (reader, range) if !reader.hasFailed && maps(range) => reader }
 
+    /** All that tasks have made of its rows. */
+    def made(maps: Range => Boolean): Set[Option[Record]] = madeFromCache ++ readers(maps).filter(_.running.isEmpty).map(_.wroteTo)
+
+    def forgetReaders(): Unit = {
+      claims = Nil
+      madeFromCache = Set.empty
+    }
+
+    /** The earlier records, but for those that are proved to have had the same rows. */
+    def unlikeEarlier: List[Record] = {
+      def sumOf(record: Record, map: Long) = record.sums.get(map).flatten.orElse(record.chosen.get(map))
+      earlier.filterNot(old => old.sums.keysIterator.forall(map => sumOf(old, map).exists(sumOf(this, map).contains)))
+    }
+
     def isPlanned: Boolean = plan.jobs.exists(tasks.hasEnded)
   }
 
   private val records = mutable.LongMap.empty[Record]
   private val running = mutable.LongMap.empty[Reader]
 
-  private def recordOf(shuffle: Int) = records.getOrElseUpdate(shuffle, new Record(shuffle))
+  private val cacheReaders = new CacheReaders(tasks, (sources, target) => synchronized {
+    for (record <- sources.map(recordOf); each <- record :: record.earlier.filter(_.caches.nonEmpty)) each.madeFromCache += target.map(recordOf)
+  })
+  private val outdated = new OutdatedOutputs(tracker, tasks, shuffle => synchronized(recordOf(shuffle).changedAt = tracker.getEpoch))
+  private val lostCaches = new LostCaches(sc, tracker, tasks, outdated)
+  Seq(cacheReaders, outdated, lostCaches).foreach(tasks.listen)
+  lostCaches.noteEarlierBlocks()
 
-  /** Says whether the run is admitted, or gives None if its task must ask again. */
-  def judge(shuffle: Int, run: Run): Future[Option[Boolean]] = {
+  private def recordOf(shuffle: Int): Record = records.getOrElseUpdate(shuffle, new Record(shuffle))
+
+  /** Gives a [[Verdict]]. */
+  def judge(shuffle: Int, run: Run): Future[String] = {
     val (record, isSame) = synchronized {
       val record = recordOf(shuffle)
       record.runs((run.map, run.output)) = run.sum
@@ -79,13 +125,20 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
     }
     // The scheduler gets to this before it hears of the task's end.
     tasks.betweenEvents(record.plan.jobs ++= tasks.plannersOf(shuffle))
-    if (isSame) Future.successful(Some(true)) else afterEnds(judgeUnlike(record, run))
+    if (isSame) Future.successful(Verdict.Admitted)
+    else afterEnds(if (tasks.watch(run.output).forall(_.isNeedless)) Verdict.Needless else judgeUnlike(record, run))
   }
 
   /** If the claim is granted, this gives those of its map tasks that have had unlike runs. */
-  def grant(shuffle: Int, task: Long, maps: Range): Option[Array[Int]] = synchronized {
+  def grant(shuffle: Int, task: Long, maps: Range): Future[Option[Array[Int]]] = outdated.settled.flatMap { _ =>
+    if (synchronized(recordOf(shuffle).unlikeEarlier.isEmpty)) Future.successful(grantNow(shuffle, task, maps))
+    else afterEnds(grantNow(shuffle, task, maps))
+  }
+
+  private def grantNow(shuffle: Int, task: Long, maps: Range): Option[Array[Int]] = synchronized {
     val record = recordOf(shuffle)
     for (watch <- tasks.watch(task) if watch.epoch >= record.changedAt) yield {
+      record.unlikeEarlier.foreach(keepApart(_, task, watch))
       record.claims ::= running.getOrElseUpdate(task, new Reader(watch)) -> maps
       record.wasRead = true
       record.unlike.toArray.filter(maps.contains(_))
@@ -100,18 +153,60 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
     }
   }
 
-  /** The readers of the shuffles that this one was made from still refer to its record, so that is emptied. */
-  def drop(shuffle: Int): Unit = synchronized {
-    for (record <- records.remove(shuffle)) {
-      record.isDropped = true
-      record.claims = Nil
-      record.runs.clear()
+  /** Keeps a task from adding its rows to what an unlike, dropped run has left. */
+  private def keepApart(old: Record, task: Long, watch: WatchedTask): Unit = {
+    for (cache <- old.caches & cacheReaders.cachesOf(watch); blocks = tasks.areCached(cache)) {
+      if (!blocks.contains(true)) old.caches -= cache else if (blocks.contains(false)) throw Reruns.refusal
     }
+    watch.shuffle.map(recordOf) match {
+      case None => if (old.readers(_ => true).exists(_.stage == watch.stage)) throw Reruns.refusal
+      case target @ Some(later) =>
+        def isIn(reader: Reader) = reader.wroteTo == target || reader.running.exists(_.shuffle == watch.shuffle)
+        if (old.madeFromCache(target) || old.readers(_ => true).exists(isIn)) {
+          outdated.add(later.shuffle, Dependencies.of(later.shuffle).get.rdd.partitions.indices, task)
+          old.madeFromCache -= target
+          old.claims = old.claims.filterNot { case (reader, _) => isIn(reader) }
+        }
+    }
+  }
+
+  def drop(shuffle: Int): Unit = if (Dependencies.of(shuffle).isEmpty) synchronized(forget(shuffle)) else {
+    val caches = tasks.cachesOf(shuffle)
+    synchronized {
+      for (old <- records.remove(shuffle); record = recordOf(shuffle)) {
+        old.isDropped = true
+        old.caches = caches -- old.earlier.flatMap(_.caches)
+        old.runs.clear()
+        record.earlier = old :: old.earlier
+        old.earlier = Nil
+        afterEnds {
+          for (each <- record.earlier) each.caches &= caches
+          val (kept, gone) = record.earlier.partition(hasLeftSomething)
+          record.earlier = kept
+          gone.foreach(empty)
+        }
+      }
+    }
+  }
+
+  private def hasLeftSomething(old: Record): Boolean =
+    old.caches.nonEmpty || old.made(_ => true).flatten.exists(!_.isDropped) ||
+      old.readers(_ => true).exists(reader => reader.running.nonEmpty || tasks.hasStage(reader.stage))
+
+  /** Only a shuffle whose dependency is garbage can never run again. */
+  private def forget(shuffle: Int): Unit = for (record <- records.remove(shuffle)) (record :: record.earlier).foreach(empty)
+
+  /** The readers of the shuffles that this one was made from still refer to its record. */
+  private def empty(record: Record): Unit = {
+    record.isDropped = true
+    record.earlier = Nil
+    record.forgetReaders()
+    record.runs.clear()
   }
 
   /** Lets go of the tasks that have ended. A task may also outlive its shuffle, and so begin a new record of it. */
   def tidy(): Unit = synchronized {
-    records.keys.map(_.toInt).filterNot(tracker.containsShuffle).toList.foreach(drop)
+    records.keys.map(_.toInt).filter(Dependencies.of(_).isEmpty).toList.foreach(forget)
     if (running.nonEmpty) afterEnds(())
   }
 
@@ -119,7 +214,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
   private def afterEnds[T](work: => T): Future[T] =
     tasks.betweenEvents {
       for ((task, reader) <- synchronized(running.toList); watch <- reader.running; hasSucceeded <- watch.outcome) yield task -> hasSucceeded
-    }.flatMap { ends =>
+    }.flatMap(ends => tasks.afterListeners.map(_ => ends)).flatMap { ends =>
       tasks.betweenEvents(synchronized {
         for ((task, hasSucceeded) <- ends; reader <- running.remove(task)) {
           reader.running = None
@@ -127,36 +222,42 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: => KeelringTasks) {
         }
         work
       })
-    }(ThreadUtils.sameThread)
+    }
 
-  private def judgeUnlike(record: Record, run: Run): Option[Boolean] = {
+  private def judgeUnlike(record: Record, run: Run): String = {
     val later = mutable.LinkedHashSet.empty[Record]
-    def withTheirReaders(readers: List[Reader]): List[Reader] =
-      readers ++ readers.filter(_.running.isEmpty).flatMap(_.wroteTo).filter(later.add).flatMap(it => withTheirReaders(it.readers(_ => true)))
-    val (busy, ended) = withTheirReaders(record.readers(_.contains(run.map))).partition(_.running.nonEmpty)
+    var made = record.made(_.contains(run.map))
+    var hasResult = false
+    while (made.nonEmpty) {
+      hasResult ||= made(None)
+      made = made.flatten.filter(later.add).flatMap(_.made(_ => true))
+    }
+    val all = record :: later.toList
+    val (busy, ended) = (record.readers(_.contains(run.map)) ++ later.flatMap(_.readers(_ => true))).partition(_.running.nonEmpty)
+    val busyOnCaches = all.flatMap(it => cacheReaders.runningOn(it.shuffle))
     // If a plan has left a shuffle out, nobody would check that shuffle's new rows against the plan.
     def isBeyondRecall(shuffle: Record) = shuffle.isDropped || shuffle.isPlanned && !shuffle.wasRead
-    val isUsed = ended.exists(_.wroteTo.isEmpty) || later.exists(isBeyondRecall) || record.isPlanned && !record.plan.hasRoomFor(run)
-    if (isUsed) Some(false)
-    else if (busy.nonEmpty) {
-      busy.flatMap(_.running).foreach(_.killIfOutdated())
-      None
-    } else if ((record :: later.toList).exists(it => tasks.isCached(it.shuffle))) Some(false)
+    if (hasResult || later.exists(isBeyondRecall) || record.isPlanned && !record.plan.hasRoomFor(run)) Verdict.Refused
+    else if (busy.nonEmpty || busyOnCaches.nonEmpty) {
+      (busy.flatMap(_.running) ++ busyOnCaches.flatMap(tasks.watch)).foreach(_.killIfOutdated())
+      Verdict.AskAgain
+    } else if (all.exists(it => tasks.cachesOf(it.shuffle).exists(tasks.areCached(_).contains(true)))) Verdict.Refused
     else {
       later.foreach(giveUp)
       admit(record, run, ended.toSet)
-      Some(true)
+      Verdict.Admitted
     }
   }
 
   private def giveUp(record: Record): Unit = {
     tracker.unregisterAllMapAndMergeOutput(record.shuffle)
-    record.claims = Nil
+    record.forgetReaders()
     record.changedAt = tracker.getEpoch
   }
 
   private def admit(record: Record, run: Run, undone: Set[Reader]): Unit = {
     record.claims = record.claims.filterNot { case (reader, _) => reader.hasFailed || undone(reader) }
+    record.madeFromCache = Set.empty
     record.sums(run.map) = None
     record.unlike += run.map
     record.changedAt = tracker.getEpoch

@@ -15,12 +15,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import cache_checks
 import capture_checks
 import cut_checks
 import numpy
 import overflow_checks
 import plain_checks
 import pyspark
+import random_jobs
 import rerun_checks
 import row_checks
 import sharing_checks
@@ -589,6 +591,7 @@ def main(names: list[str]) -> None:
     every = [queries, examples, servers, copies, executors, fallback, *row_checks.SCENARIOS]
     every += [cut_checks.cut, room, stall, wide, order, pause, damage, early, settings, team]
     every += rerun_checks.SCENARIOS + plain_checks.SCENARIOS + sharing_checks.SCENARIOS
+    every += [*cache_checks.SCENARIOS, random_jobs.random_jobs]
     every += [*overflow_checks.SCENARIOS, capture_checks.tls]
     scenarios = {each.__name__: each for each in every}
     usual = list(scenarios)

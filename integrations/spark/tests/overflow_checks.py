@@ -24,6 +24,8 @@ from harness import (
     finished_maps,
     said_by_spark,
 )
+from pyspark import SparkContext
+from pyspark.sql import SparkSession
 from row_checks import MIB, NOISE, Rows, sql_on, wait_until_used
 from scenario import KEEP_SHUFFLES, drop_shuffles, kill_executors, say
 
@@ -156,6 +158,31 @@ def bad_overflow() -> None:
     say("with no pool and a path that takes nothing, outputs stay in files, and the log says why")
 
 
+def contexts() -> None:
+    """Both contexts write files of the same names and lengths, whose partitions begin at other places."""
+
+    def count_keys(spark: SparkSession, first: int) -> tuple[int, int]:
+        key = f"{first} + id % 1000 + 500 * (id div 1000 % 2) as key"
+        counts = spark.range(0, 4000, 1, 4).selectExpr(key).groupBy("key").count().collect()
+        assert len(list(Path(folder).glob("*/0/[0-3]"))) == 4
+        return len(counts), sum(row["count"] for row in counts)
+
+    with Pool(16) as pool, tempfile.TemporaryDirectory() as folder:
+        settings = KEEP_SHUFFLES | {
+            "spark.keelring.overflow": f"file://{folder}",
+            "spark.shuffle.compress": "false",
+            "spark.sql.shuffle.partitions": 8,
+        }
+        with sql_on(pool, "local[2]", settings) as app:
+            assert count_keys(app.spark, 0) == (1500, 4000)
+            app.spark.stop()
+            # The JVM has kept the settings that it was started with.
+            with SparkContext() as sc:
+                found = count_keys(SparkSession(sc), 77_000)
+                assert found == (1500, 4000), found
+    say("a JVM's second context reads its files with their own indexes")
+
+
 @contextlib.contextmanager
 def seaweed(host: str) -> Iterator[Settings]:
     """An S3 server on loopback, and the settings for its client."""
@@ -202,4 +229,4 @@ def s3() -> None:
         check_overflow("s3a://bucket/shuffles", settings | jars)
 
 
-SCENARIOS = [collects, oversize, overflow, bad_overflow]
+SCENARIOS = [collects, oversize, overflow, bad_overflow, contexts]

@@ -15,7 +15,8 @@ from typing import Any
 
 import pyspark
 from harness import Application, Pool, application, eventually, finished_maps
-from pyspark import RDD, TaskContext
+from pyspark import RDD, BarrierTaskContext, TaskContext
+from pyspark.sql.functions import rand
 from row_checks import sql_on, wait_until_used
 from scenario import BRIEF, KEEP_SHUFFLES, say
 
@@ -290,6 +291,53 @@ def stragglers() -> None:
         say("a run that ends after its unlike repeat has been read is not read as well")
 
 
+def losers() -> None:
+    """A killed attempt reaches its last row after another has won, as the loser of a speculative race may."""
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[2]", KEEP_SHUFFLES) as app:
+        pool.start()
+        wait_until_used(app)
+        gate, won = Path(f"{pool.file}.gate"), Path(f"{pool.file}.won")
+        waits = f"id = {ALL[-1]} and reflect('Hold', 'exists', '{won}') = 'false'"
+        lot = "reflect('java.util.UUID', 'randomUUID') as lot"
+        # A sort looks for a kill before each row, and not after the last.
+        ids = app.spark.range(0, len(ALL), 1, 1).sortWithinPartitions("id", rand(1))
+        rows = ids.selectExpr(lot, f"if({waits}, reflect('Hold', 'at', '{gate}', id), '')")
+        shuffled = rows.repartition(3, "lot")._jdf.queryExecution().executedPlan()
+        gate.touch()
+        app.scala.submitMapStage(shuffled.shuffleDependency())
+        eventually(Path(f"{gate}-{ALL[-1]}").exists, "the loser is at its last row")
+        app.sc.cancelAllJobs()
+        won.touch()
+        winner = app.scala.submitMapStage(shuffled.shuffleDependency())
+        eventually(winner.isCompleted, "the winner has ended")
+        gate.unlink()
+        running = app.scala.taskScheduler().runningTasksByExecutors
+        eventually(lambda: running().values().mkString() == "0", "the loser has ended")
+        assert shuffled.execute().count() == len(ALL)
+        say("an attempt that Spark has killed does not speak for the one that it keeps")
+
+
+def barriers() -> None:
+    def together(ids: Iterator[int]) -> Iterator[int]:
+        BarrierTaskContext.get().barrier()
+        return ids
+
+    settings = KEEP_SHUFFLES | {"spark.barrier.sync.timeout": "60s"}
+    with Pool(64, servers=2) as pool, sql_on(pool, "local[2]", settings) as app:
+        pool.start()
+        wait_until_used(app)
+        ids = app.sc.parallelize(ALL, 2)
+        plain, barred = (
+            it.keyBy(int).partitionBy(2) for it in (ids, ids.barrier().mapPartitions(together))
+        )
+        for rows in plain, barred:
+            rows.count()
+            assert set(app.servers()) == {0, 1}, app.servers()
+        wipe(app, pool)
+        assert plain.count() == barred.count() == len(ALL)
+        say("a barrier stage that loses one output with a server runs again as a whole")
+
+
 def caches() -> None:
     def fails_once(rows: Iterator[int]) -> list[int]:
         found = list(rows)
@@ -356,4 +404,4 @@ def differential() -> None:
         say(f"with {codec}, {len(right)} answers around a lost server are plain Spark's")
 
 
-SCENARIOS = [reruns, digests, plans, rollbacks, stragglers, caches, differential]
+SCENARIOS = [reruns, digests, plans, rollbacks, stragglers, losers, barriers, caches, differential]

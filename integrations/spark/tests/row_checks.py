@@ -320,6 +320,24 @@ def losses() -> None:
         pool.check_all_back()
 
 
+def lost_drain() -> None:
+    def drain_and_lose() -> None:
+        held = pool.held_bytes()
+        server = held.index(max(held))
+        pool.run("server drain", server)
+        time.sleep(2)
+        pool.kill(server)
+        Path(pool.folder.name, str(server)).unlink()
+        pool.start_node(server)
+
+    with Pool(64, servers=2) as pool, sql_on(pool, "local[1]", {}) as app:
+        pool.start()
+        wait_until_used(app)
+        reasons = list(map(failure, Rows(app, 1, 19).run_with(drain_and_lose, "map", 1)))
+        assert set(reasons) == {"TaskKilled", None}, reasons
+    say("a task whose server drains, and then loses what the task has sent, runs again")
+
+
 def wardens() -> None:
     """Whether the pool is used without a warden is its own affair. The jobs must be right and prompt."""
 
@@ -390,4 +408,4 @@ def firsts() -> None:
     say(f"{filled} abandoned readers kept none of their rows, and each row was counted")
 
 
-SCENARIOS = [rows, losses, wardens, tight, spread, abandoned, firsts]
+SCENARIOS = [rows, losses, lost_drain, wardens, tight, spread, abandoned, firsts]

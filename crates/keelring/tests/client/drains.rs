@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Format};
-use keelring::{Client, Error, Options, StoreOptions};
+use keelring::{Client, Error, Options, ParcelError, StoreOptions};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
@@ -96,6 +96,28 @@ fn a_writer_on_one_server_leaves_that_when_it_drains() {
         assert!(found == bytes && !parcel.servers().contains(server));
         assert_eq!(parcel.servers().iter().count(), usize::from(copies));
     }
+}
+
+#[test]
+fn a_writer_that_must_move_lost_bytes_reports_the_loss_only_once() {
+    let (mut fixture, bytes) = (Fixture::with_warden(3, small(4096)), noise(2 << 20));
+    let client = fixture.client();
+    let group = client.join_group("job", 10 * TIMEOUT).unwrap();
+    let mut writer = group.writer_with(StoreOptions::default().with_one_server(true));
+    writer.append(&bytes).unwrap();
+    let server = eventually(|| client.stats().servers.iter().position(|it| it.held >= 512));
+    admin::drain_server(&fixture.pool, server).unwrap();
+    assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(server));
+    fixture.stop(server);
+    std::fs::remove_file(fixture.region(server)).unwrap();
+    fixture.restart(server);
+    eventually(|| (client.stats().leases_lost > 0).then_some(()));
+
+    let first = writer.append(&bytes);
+    assert!(matches!(first, Err(Error::LeaseLost { server: at, .. }) if at == server), "{first:?}");
+    let second = writer.append(&bytes);
+    assert!(matches!(second, Err(Error::Parcel(ParcelError::Gone))), "{second:?}");
+    assert!(writer.seal(b"").is_err());
 }
 
 #[test]

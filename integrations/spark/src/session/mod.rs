@@ -106,7 +106,8 @@ impl Session {
         }
         if self.must_join.load(Relaxed) {
             let client = self.client()?;
-            let group = past_losses(|| client.join_group(group, *keep))?;
+            let group =
+                past_losses(self.settings.write_timeout, || client.join_group(group, *keep))?;
             self.groups.lock().unwrap().push(group);
             self.must_join.store(false, Relaxed);
         }
@@ -122,7 +123,7 @@ impl Session {
 
     pub fn free(&self, parcels: &[ParcelRef]) -> Result<()> {
         let client = self.client()?;
-        Ok(past_losses(|| client.free_parcels(parcels))?)
+        Ok(past_losses(self.settings.write_timeout, || client.free_parcels(parcels))?)
     }
 
     /// Frees the parcels of each dropped shuffle, from the tasks before the one that is given.
@@ -133,7 +134,8 @@ impl Session {
             let next = dropped.get(&i64::from_be_bytes(shuffle));
             next.is_some_and(|&next| i64::from_be_bytes(task) < next)
         };
-        let mut parcels = self.noting_the_end(past_losses(|| group.list_surviving()))?;
+        let mut parcels = self
+            .noting_the_end(past_losses(self.settings.write_timeout, || group.list_surviving()))?;
         parcels.retain(|parcel| is_dropped(&parcel.key));
         self.free(&parcels.iter().map(|parcel| parcel.reference).collect::<Vec<_>>())
     }
@@ -141,7 +143,10 @@ impl Session {
     /// Gives all the application's pages back.
     pub fn close_group(&self) -> Result<()> {
         let groups = self.groups.lock().unwrap().clone();
-        Ok(groups.iter().map(|group| past_losses(|| group.close())).fold(Ok(()), Result::and)?)
+        Ok(groups
+            .iter()
+            .map(|group| past_losses(self.settings.write_timeout, || group.close()))
+            .fold(Ok(()), Result::and)?)
     }
 
     /// The servers that have answered so lately that no read can have waited for them in vain.
@@ -209,11 +214,23 @@ fn is_well(server: &ServerStats) -> bool {
 }
 
 /// Calls again after each report of a lost lease, which is old news to a call that holds no pages.
-fn past_losses<T>(mut call: impl FnMut() -> keelring::Result<T>) -> keelring::Result<T> {
-    loop {
-        match call() {
-            Err(Error::LeaseLost { .. }) => {}
-            outcome => return outcome,
-        }
+fn past_losses<T>(
+    timeout: Duration,
+    call: impl FnMut() -> keelring::Result<T>,
+) -> keelring::Result<T> {
+    repeat_while(timeout, call, is_loss)
+}
+
+fn is_loss<T>(outcome: &keelring::Result<T>) -> bool {
+    matches!(outcome, Err(Error::LeaseLost { .. }))
+}
+
+/// The time counts from the first call's end, since a pause that costs leases may outlast any timeout.
+fn repeat_while<T>(timeout: Duration, mut call: impl FnMut() -> T, again: fn(&T) -> bool) -> T {
+    let mut outcome = call();
+    let began = Instant::now();
+    while again(&outcome) && began.elapsed() < timeout {
+        outcome = call();
     }
+    outcome
 }

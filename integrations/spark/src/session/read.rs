@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use keelring::{Error, ParcelRead, ParcelRef};
 
-use super::Session;
+use super::{Session, is_loss, repeat_while};
 
 /// Some bytes of a parcel. A negative offset counts from the parcel's end.
 pub struct Range {
@@ -44,7 +44,7 @@ impl Session {
             (0..firsts.len()).filter(|&run| parcels[run].is_none()).collect();
         let references: Vec<ParcelRef> = unopened.iter().map(|&run| reference(run)).collect();
         for (run, opened) in
-            unopened.into_iter().zip(each_past_losses(|| client.open_parcels(&references)))
+            unopened.into_iter().zip(self.each_past_losses(|| client.open_parcels(&references)))
         {
             match opened {
                 Ok(parcel) => self.open.insert(reference(run), parcels[run].insert(parcel).clone()),
@@ -65,7 +65,7 @@ impl Session {
                 places.push(at);
             }
         }
-        let outcomes = each_past_losses(|| {
+        let outcomes = self.each_past_losses(|| {
             client
                 .read_parcels(reads.iter_mut().map(|(it, at, into)| ParcelRead::of(it, *at, into)))
         });
@@ -76,16 +76,12 @@ impl Session {
         }
         failures
     }
-}
 
-/// The same as [`past_losses`](super::past_losses), for a call that has a result for each of its items.
-fn each_past_losses<T>(
-    mut call: impl FnMut() -> Vec<keelring::Result<T>>,
-) -> Vec<keelring::Result<T>> {
-    loop {
-        let outcomes = call();
-        if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::LeaseLost { .. }))) {
-            return outcomes;
-        }
+    /// The same as [`past_losses`](super::past_losses), for a call that has a result for each of its items.
+    fn each_past_losses<T>(
+        &self,
+        call: impl FnMut() -> Vec<keelring::Result<T>>,
+    ) -> Vec<keelring::Result<T>> {
+        repeat_while(self.settings.read_timeout, call, |outcomes| outcomes.iter().any(is_loss))
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keelring::{Busy, Error, Group, ParcelRef, ParcelWriter};
+use keelring::{Busy, Error, Group, ParcelError, ParcelRef, ParcelWriter};
 
 use super::{Session, is_well, past_losses};
 
@@ -41,7 +41,7 @@ impl Session {
         };
         // One call is told of each lease that was lost, however long ago, and can then begin again.
         // If the parcel's server has stayed silent, one of the others gets the parcel.
-        let mut outcome = past_losses(store);
+        let mut outcome = past_losses(self.settings.write_timeout, store);
         let met_silence = match outcome {
             Err(Error::Busy(Busy::Unreachable(_))) => true,
             // A seal that has waited for the wardens would only wait again.
@@ -49,7 +49,7 @@ impl Session {
             _ => false,
         };
         if met_silence && !self.answered_within(Duration::ZERO).is_empty() {
-            outcome = past_losses(store);
+            outcome = past_losses(self.settings.write_timeout, store);
         }
         _ = outcome.as_ref().inspect_err(|error| self.note_refusal(error));
         if outcome.as_ref().is_err_and(|error| error.is_full() || matches!(error, Error::Busy(_))) {
@@ -64,10 +64,15 @@ impl Session {
             Some(writer) => writer,
             None => self.writer(&self.group_with_room()?),
         };
-        // If the lost lease had earlier bytes, the seal says so.
-        let outcome = past_losses(|| writer.append(bytes)).inspect_err(|it| self.note_refusal(it));
+        // If the lost lease had earlier bytes, the seal says so, or else this call does.
+        let outcome = past_losses(self.settings.write_timeout, || writer.append(bytes))
+            .inspect_err(|it| self.note_refusal(it));
         // Later bytes must follow the first to their server, and other servers may still have room.
-        if outcome.as_ref().is_err_and(|error| writer.is_empty() || !error.is_full()) {
+        let speaks_for_the_pool = |error: &Error| match error {
+            Error::Parcel(ParcelError::Gone) => false,
+            error => writer.is_empty() || !error.is_full(),
+        };
+        if outcome.as_ref().is_err_and(speaks_for_the_pool) {
             self.refused_len.store(writer.len() as usize + bytes.len(), Relaxed);
         }
         self.uploads.lock().unwrap().insert(task, writer);

@@ -12,7 +12,9 @@ use super::group::{Group, check_key};
 use crate::data::store::{BlockingStore, check_copies, plan};
 use crate::data::transfer::run;
 use crate::shared::Shared;
-use crate::{PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet, StoreOptions};
+use crate::{
+    Error, LeaseId, PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet, StoreOptions,
+};
 
 /// Small appends are gathered until they fill two parts.
 const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
@@ -43,6 +45,8 @@ pub struct ParcelWriter {
     /// The checksum of each of those pages.
     sums: Vec<u32>,
     buffer: Vec<u8>,
+    /// The leases whose loss an append has reported.
+    reported: Vec<LeaseId>,
 }
 
 /// Parcels whose bytes come bit by bit.
@@ -54,8 +58,8 @@ impl Group {
 
     /// The same as [`writer`](Self::writer), with a choice of how to get pages.
     pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
-        let (pages, sums, buffer) = Default::default();
-        ParcelWriter { group: self.clone(), options, pages, sums, buffer }
+        let (pages, sums, buffer, reported) = Default::default();
+        ParcelWriter { group: self.clone(), options, pages, sums, buffer, reported }
     }
 }
 
@@ -64,7 +68,7 @@ impl ParcelWriter {
     ///
     /// # Errors
     ///
-    /// Nothing has then been appended, and the writer can still be used.
+    /// Nothing has then been appended. The writer can still be used after all but the last of these.
     ///
     /// - An error that [`is_full`](crate::Error::is_full): the pool had no room for
     ///   [`StoreOptions::full_wait`].
@@ -72,6 +76,8 @@ impl ParcelWriter {
     ///   that meet a silent server move to another.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): this is the one call that reports that loss.
     ///   Trying again works, but earlier bytes may have been under that lease.
+    /// - [`ParcelError::Gone`]: the earlier bytes must leave a server that drains, and were under a
+    ///   lease whose loss an append has reported. Begin again with a new writer.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let (shared, buffered) = (self.group.client().get()?, self.buffer.len());
         if self.is_empty() {
@@ -93,7 +99,8 @@ impl ParcelWriter {
             self.options,
             &|_, _| {},
         )
-        .inspect_err(|_| self.buffer.truncate(buffered))?;
+        .inspect_err(|_| self.buffer.truncate(buffered))
+        .map_err(|error| self.reporting_once(error))?;
         self.sums.extend(Part::sums(&self.buffer).chain(Part::sums(whole)));
         self.buffer.clear();
         self.buffer.extend_from_slice(last);
@@ -174,6 +181,17 @@ impl ParcelWriter {
             (len, Some(self.sums)),
             store.until(),
         )
+    }
+
+    /// Callers try again after the report of a lost lease. If that loss stops them again, it always will.
+    fn reporting_once(&mut self, error: Error) -> Error {
+        if let Error::LeaseLost { lease, .. } = error {
+            if self.reported.contains(&lease) && !planted!("writer-reports-a-loss-for-ever") {
+                return ParcelError::Gone.into();
+            }
+            self.reported.push(lease);
+        }
+        error
     }
 
     fn begin_call<'a>(&self, shared: &'a Shared) -> BlockingStore<'a> {
