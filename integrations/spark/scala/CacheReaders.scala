@@ -38,7 +38,7 @@ private class CacheReaders(tasks: KeelringTasks, hasRead: (Set[Int], Option[Int]
       val behind = mutable.Set.empty[Int]
       var next = caches
       while (next.nonEmpty) next = next.flatMap(parents.getOrElse(_, Nil)).filter(behind.add)
-      val sources = Dependencies.alive.filter(it => behind(it.rdd.id)).map(_.shuffleId).toSet
+      val sources = Dependencies.alive.filter(it => stage.parentIds.nonEmpty && behind(it.rdd.id)).map(_.shuffleId).toSet
       attempts((stage.stageId, stage.attemptNumber())) = new Attempt(caches, sources, stage.shuffleDepId)
     }
   }

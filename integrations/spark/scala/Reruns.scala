@@ -175,7 +175,7 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
     synchronized {
       for (old <- records.remove(shuffle); record = recordOf(shuffle)) {
         old.isDropped = true
-        old.caches = caches -- old.earlier.flatMap(_.caches)
+        if (old.wasRead) old.caches = caches -- old.earlier.flatMap(_.caches)
         old.runs.clear()
         record.earlier = old :: old.earlier
         old.earlier = Nil

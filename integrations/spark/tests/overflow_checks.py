@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -80,6 +81,22 @@ def oversize() -> None:
             ends = Rows(app, 2, 6).run()
             assert app.counters()["bytes.pool"] - before == bytes_written(ends)
             say("the next shuffle uses the pool")
+
+
+def patience() -> None:
+    with Pool(16, servers=1) as pool, sql_on(pool, "local[1]", {}) as app:
+        pool.start()
+        wait_until_used(app)
+        jvm, answers = app.sc._jvm, []
+        ours = jvm.org.apache.spark.shuffle.keelring.Pool(app.scala.getConf(), jvm.Always())
+        buffer = jvm.java.nio.ByteBuffer.allocateDirect(32 * MIB).position(32 * MIB)
+        threading.Thread(
+            target=lambda: answers.append(ours.appendNow(0, buffer).toString()), daemon=True
+        ).start()
+        eventually(lambda: answers, "the append gives up")
+        assert answers == ["Full"], answers
+        ours.close()
+    say("an output that cannot fit stops waiting, although other shuffles keep giving pages back")
 
 
 def check_overflow(uri: str, settings: Settings) -> None:
@@ -229,4 +246,4 @@ def s3() -> None:
         check_overflow("s3a://bucket/shuffles", settings | jars)
 
 
-SCENARIOS = [collects, oversize, overflow, bad_overflow, contexts]
+SCENARIOS = [collects, oversize, patience, overflow, bad_overflow, contexts]

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pyspark
-from harness import Application, Pool, application, eventually, finished_maps
+from harness import Application, Pool, application, eventually, failure, finished_maps
 from pyspark import RDD, BarrierTaskContext, TaskContext
 from pyspark.sql.functions import rand
 from row_checks import sql_on, wait_until_used
@@ -334,7 +334,10 @@ def barriers() -> None:
             rows.count()
             assert set(app.servers()) == {0, 1}, app.servers()
         wipe(app, pool)
-        assert plain.count() == barred.count() == len(ALL)
+        assert plain.count() == len(ALL)
+        app.task_ends()
+        assert barred.count() == len(ALL)
+        assert not any(map(failure, app.task_ends())), "a task has waited in vain for the others"
         say("a barrier stage that loses one output with a server runs again as a whole")
 
 

@@ -49,7 +49,7 @@ STRICT = {
 @contextlib.contextmanager
 def sql_on(pool: Pool, master: str, settings: Settings) -> Iterator[Application]:
     with tempfile.TemporaryDirectory() as classes:
-        names = "Hold", "Hog", "First", "Deep", "Objects", "Pairs"
+        names = "Hold", "Hog", "First", "Deep", "Objects", "Pairs", "Always"
         sources = [Path(__file__).with_name(f"{name}.java") for name in names]
         jars = f"{pyspark.__path__[0]}/jars/*"
         subprocess.run(["javac", "-proc:none", "-cp", jars, "-d", classes, *sources], check=True)
@@ -326,9 +326,7 @@ def lost_drain() -> None:
         server = held.index(max(held))
         pool.run("server drain", server)
         time.sleep(2)
-        pool.kill(server)
-        Path(pool.folder.name, str(server)).unlink()
-        pool.start_node(server)
+        pool.replace(server)
 
     with Pool(64, servers=2) as pool, sql_on(pool, "local[1]", {}) as app:
         pool.start()

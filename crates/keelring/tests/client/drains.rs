@@ -111,6 +111,7 @@ fn a_writer_that_must_move_lost_bytes_reports_the_loss_only_once() {
     fixture.stop(server);
     std::fs::remove_file(fixture.region(server)).unwrap();
     fixture.restart(server);
+    fixture.format(server, false).unwrap();
     eventually(|| (client.stats().leases_lost > 0).then_some(()));
 
     let first = writer.append(&bytes);
