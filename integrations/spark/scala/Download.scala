@@ -1,6 +1,6 @@
 package org.apache.spark.shuffle.keelring
 
-import java.io.{IOException, InputStream}
+import java.io.InputStream
 import java.nio.ByteBuffer
 
 import scala.collection.mutable
@@ -87,7 +87,8 @@ private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit
     hasBegun = true
     while (starts(window) > position) window -= 1
     while (starts(window + 1) <= position) window += 1
-    val (buffer, read) = fetch(window).getOrElse(throw new IOException("the task has ended"))
+    // A thread may read on after its task. Spark would take an IOException for a damaged block, and blame this executor.
+    val (buffer, read) = fetch(window).getOrElse(throw new IllegalStateException("the task has ended"))
     await(read)
     synchronized {
       if (reads.get(window).exists(_._2 eq read)) {

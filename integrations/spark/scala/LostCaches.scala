@@ -16,9 +16,15 @@ import org.apache.spark.storage.{BlockId, RDDBlockId}
  *  2. Each later shuffle gives up one output. Spark then repeats the tasks of step 1 before it uses that shuffle.
  *
  * See journal/bug-spark-outputs-outlived-their-cache.md.
+ *
+ * @param hasLost hears of a shuffle, of an RDD whose lost block it was made from, and of the first task after the loss
  */
-private class LostCaches(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: KeelringTasks, outdated: OutdatedOutputs)
-    extends SparkListener with Logging {
+private class LostCaches(
+    sc: SparkContext,
+    tracker: MapOutputTrackerMaster,
+    tasks: KeelringTasks,
+    outdated: OutdatedOutputs,
+    hasLost: (Int, Int, Long) => Unit) extends SparkListener with Logging {
   import LostCaches._
 
   private val holders = mutable.Map.empty[RDDBlockId, Set[String]]
@@ -63,7 +69,8 @@ private class LostCaches(sc: SparkContext, tracker: MapOutputTrackerMaster, task
     if (lost.nonEmpty) {
       // No later task can read these blocks.
       val next = tasks.nextId
-      val due = mapsToRepeat(tracker.shuffleStatuses.keys.flatMap(Dependencies.of).toList, lost)
+      val (due, sources) = mapsToRepeat(tracker.shuffleStatuses.keys.flatMap(Dependencies.of).toList, lost)
+      for ((shuffle, rdd) <- sources) hasLost(shuffle, rdd, next)
       for ((shuffle, maps) <- due) outdated.add(shuffle, maps, next)
       if (due.nonEmpty) {
         logInfo(s"Executor $executor had cached blocks, so shuffles ${due.keys.toList.sorted.mkString(", ")} give up outputs")
@@ -73,8 +80,12 @@ private class LostCaches(sc: SparkContext, tracker: MapOutputTrackerMaster, task
 }
 
 private object LostCaches {
-  /** The map tasks of both steps, in these shuffles and all before them. A lineage may be too long for the stack. */
-  private def mapsToRepeat(last: List[ShuffleDependency[_, _, _]], lost: Set[RDDBlockId]): Map[Int, Set[Int]] = {
+  /**
+   * Gives the map tasks of both steps, in these shuffles and all before them, and each shuffle of step 1 with its RDDs.
+   * A lineage may be too long for the stack.
+   */
+  private def mapsToRepeat(last: List[ShuffleDependency[_, _, _]], lost: Set[RDDBlockId]): (Map[Int, Set[Int]], Set[(Int, Int)]) = {
+    var direct = Set.empty[(Int, Int)]
     val due = mutable.Map.empty[Int, Set[Int]].withDefaultValue(Set.empty)
     // For each shuffle, the shuffles that are made from it, each with one map task that reads it.
     val readers = mutable.Map.empty[Int, mutable.Map[Int, Int]]
@@ -83,7 +94,10 @@ private object LostCaches {
       val shuffle = shuffles.dequeue()
       for (map <- shuffle.rdd.partitions.indices; (rdd, partition) <- partitionsBehind(shuffle.rdd, map)) {
         // A checkpoint is never computed again.
-        if (lost(RDDBlockId(rdd.id, partition)) && !rdd.isCheckpointed) due(shuffle.shuffleId) += map
+        if (lost(RDDBlockId(rdd.id, partition)) && !rdd.isCheckpointed) {
+          due(shuffle.shuffleId) += map
+          direct += shuffle.shuffleId -> rdd.id
+        }
         rdd.dependencies.foreach {
           case source: ShuffleDependency[_, _, _] =>
             readers.getOrElseUpdate(source.shuffleId, mutable.Map.empty).getOrElseUpdate(shuffle.shuffleId, map)
@@ -97,7 +111,7 @@ private object LostCaches {
       if (!due.contains(shuffle)) sources += shuffle
       due(shuffle) += map
     }
-    due.toMap
+    (due.toMap, direct)
   }
 
   /** The partitions that one task may compute or read from the cache, its own included. */

@@ -30,6 +30,7 @@ private object Verdict {
  *  1. It waits until the tasks that have a claim on its output have ended. Nothing comes of one that has failed.
  *  2. If such a task has made a map output, that whole shuffle must be given up, and so its readers count too.
  *  3. It is refused if any of these readers has made a result, or if Spark's cache has rows of any of these shuffles.
+ *     So it is if it repeats the output of a lost cached block, and [[CacheResults]] has that block's earlier rows.
  *  4. Otherwise Spark is told that the later shuffles' outputs are lost, and makes them again.
  *
  * Spark keeps the admitted run that ends last, however late that is. So the readers of a map task with unlike runs
@@ -71,6 +72,9 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
     /** What the tasks have made that may have got its rows from the cache: a shuffle, or None for a result. */
     var madeFromCache = Set.empty[Option[Record]]
 
+    /** The RDDs whose lost blocks it was made from, each with the first task after the last loss. */
+    var lostInputs = Map.empty[Int, Long]
+
     /** The shuffle's dropped records of which something may be left. */
     var earlier = List.empty[Record]
 
@@ -108,8 +112,9 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
     for (record <- sources.map(recordOf); each <- record :: record.earlier.filter(_.caches.nonEmpty)) each.madeFromCache += target.map(recordOf)
   })
   private val outdated = new OutdatedOutputs(tracker, tasks, shuffle => synchronized(recordOf(shuffle).changedAt = tracker.getEpoch))
-  private val lostCaches = new LostCaches(sc, tracker, tasks, outdated)
-  Seq(cacheReaders, outdated, lostCaches).foreach(tasks.listen)
+  private val lostCaches = new LostCaches(sc, tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
+  private val cacheResults = new CacheResults
+  Seq(cacheReaders, cacheResults, outdated, lostCaches).foreach(tasks.listen)
   lostCaches.noteEarlierBlocks()
 
   private def recordOf(shuffle: Int): Record = records.getOrElseUpdate(shuffle, new Record(shuffle))
@@ -227,7 +232,7 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
   private def judgeUnlike(record: Record, run: Run): String = {
     val later = mutable.LinkedHashSet.empty[Record]
     var made = record.made(_.contains(run.map))
-    var hasResult = false
+    var hasResult = record.lostInputs.exists { case (rdd, floor) => cacheResults.hasAny(rdd, floor) }
     while (made.nonEmpty) {
       hasResult ||= made(None)
       made = made.flatten.filter(later.add).flatMap(_.made(_ => true))

@@ -63,6 +63,16 @@ def join_around_a_death(app: Application) -> int:
         return len(job.result())
 
 
+def broadcast_join(app: Application) -> RDD:
+    """A cached table is joined with its own broadcast. The outputs are made, and nobody has read them."""
+    token = "reflect('java.util.UUID', 'randomUUID') as token"
+    table = app.spark.range(0, len(ALL), 1, 2).selectExpr("id", token).cache()
+    table.write.format("noop").mode("append").save()
+    rows = table.join(table.select("token").hint("broadcast"), "token").repartition(2, "id").rdd
+    fail_to_read(rows)
+    return rows
+
+
 def lost_caches() -> None:
     master = "local-cluster[1,2,1024]"
     with Pool(64, servers=1) as pool, sql_on(pool, master, KEEP_SHUFFLES) as app:
@@ -80,6 +90,7 @@ def lost_caches() -> None:
         of_far, of_fixed = (reshuffled(reshuffled(rows)) for rows in (far, fixed))
         fail_to_read(app.sc.union([of_early, of_beside, of_refilled, of_far]))
         saved.count()
+        of_broadcast = broadcast_join(app)
         app.sc.union([of_used, of_saved, of_fixed]).count()
         replace_executor(app)
 
@@ -100,6 +111,8 @@ def lost_caches() -> None:
         assert finished_maps(app.task_ends()) == [0, 0, 1]
         say("a block that comes back the same costs its map tasks, and one of each later stage")
         expect_refusal("a result has the lost block's rows", of_used.join(used, 2))
+        expect_refusal("a broadcast has the lost block's rows", of_broadcast)
+        say("other rows are refused once a result or a broadcast has the earlier ones")
 
         count = join_around_a_death(app)
         assert count == len(ALL), f"the join has {count} rows"

@@ -107,11 +107,16 @@ class Job:
         pinned = step(rows, self.choose(*pins))
         if self.choose("cache", "no cache") == "cache":
             pinned = pinned.cache()
+        is_shuffled = False
         for side in "left:", "right:":
             self.steps.append(side)
             branch = pinned
             for _ in range(self.dice.randrange(3)):
-                branch = step(branch, self.choose("by token", "at random", "cache"))
+                branch = step(branch, kind := self.choose("by token", "at random", "cache"))
+                is_shuffled |= kind != "cache"
+            # A job without a shuffle is Spark's own affair.
+            if side == "right:" and not is_shuffled:
+                branch = step(branch, self.choose("by token"))
             yield branch
 
 
