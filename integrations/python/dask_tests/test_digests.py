@@ -97,7 +97,7 @@ def test_a_digest_takes_slices_of_a_map_whose_records_have_a_null_field() -> Non
 
 def test_a_digest_takes_records_with_objects_that_only_cloudpickle_can() -> None:
     records = (np.array([(lambda at=at: at,)], [("call", object)]) for at in range(2))
-    assert len(set(map(digests.of_padded, records))) == 2
+    assert len(set(map(digests.of_array, records))) == 2
 
 
 def test_a_digest_goes_by_the_values_of_categories() -> None:
@@ -159,7 +159,31 @@ def test_padding_does_not_count_when_an_array_comes_again(
         with write.holding(2):
             rig.wipe(pool)
         if changes:
-            assert isinstance(job.exception(rig.PATIENCE_S).__cause__, LostError)
+            assert isinstance(job.exception(rig.PATIENCE_S), LostError)
         else:
             np.testing.assert_array_equal(job.result(rig.PATIENCE_S), np.ones((60, 60), kind))
+        assert "lost" in events(client)
+
+
+@pytest.mark.parametrize("change", ["none", "a value", "the mask"])
+def test_a_masked_array_goes_by_its_values_and_its_mask(pool: LocalPool, change: str) -> None:
+    def masked(chunk: np.ndarray) -> np.ndarray:
+        out = np.ma.masked_less(chunk, 100)
+        if write.opened.is_set():
+            assert out.fill_value  # Dask also looks at this, whenever it sends or spills a chunk.
+            out[-1, -1] = {"none": out[-1, -1], "a value": -1, "the mask": np.ma.masked}[change]
+        return out
+
+    with cluster(pool.pool_file, n_workers=1, threads_per_worker=1) as client:
+        values, write = np.arange(3600.0).reshape(60, 60), Gate(1)
+        meta = np.ma.empty((0, 0))
+        source = da.from_array(values, (10, 60)).map_blocks(masked, meta=meta)
+        job = client.compute(source.rechunk((60, 10), method="p2p").map_blocks(write, meta=meta))
+        with write.holding(2):
+            rig.wipe(pool)
+        if change == "none":
+            found = job.result(rig.PATIENCE_S).filled(-1)
+            np.testing.assert_array_equal(found, np.where(values < 100, -1, values))
+        else:
+            assert isinstance(job.exception(rig.PATIENCE_S), LostError)
         assert "lost" in events(client)

@@ -186,7 +186,7 @@ def test_a_loss_starts_a_split_afresh_only_if_no_half_is_out(
             eventually(lambda: key not in client.cluster.scheduler.tasks)
         rig.wipe(pool)
     if error := halves[0].exception(rig.PATIENCE_S):
-        assert other != "is shuffled" and isinstance(error.__cause__, LostError)
+        assert other != "is shuffled" and isinstance(error, LostError)
         client.sync(client.scheduler.retry, keys=[halves[0].key])
         assert client.submit(len, halves[0]).exception(rig.PATIENCE_S)
     else:
@@ -211,7 +211,7 @@ def test_a_loss_never_trusts_a_shuffle_for_the_digests_of_another_run(
         rig.wipe(pool)
     error = halves[0].exception(rig.PATIENCE_S)
     assert events(client)[0] == "absent" and "lost" in events(client)
-    assert isinstance(error.__cause__, LostError) if error else ids(*halves) == ALL
+    assert isinstance(error, LostError) if error else ids(*halves) == ALL
 
 
 def receipts(client: Client) -> list[TaskState]:
@@ -261,7 +261,7 @@ def test_a_persisted_frame_never_has_two_runs(pool: LocalPool, source: Callable)
         if source is seeded:
             assert ids(job) == ALL
         else:
-            assert isinstance(job.exception(rig.PATIENCE_S).__cause__, LostError)
+            assert isinstance(job.exception(rig.PATIENCE_S), LostError)
 
 
 def test_a_lingering_shuffle_meets_no_new_run_of_its_source(client: Client) -> None:
@@ -336,3 +336,34 @@ def test_shuffles_that_restart_in_turn_end_with_one_run_of_their_source(pool: Lo
                 eventually(lambda runs=second.runs: len(runs) == 2)
                 await_receipts()
         assert ids(job) == ALL
+
+
+@pytest.mark.parametrize("source", [seeded, rig.drawn])
+@pytest.mark.parametrize("future", ["came first", "came later"])
+def test_a_loss_swaps_no_rows_that_the_program_has_read(
+    client: Client, pool: LocalPool, source: Callable, future: str
+) -> None:
+    def start() -> distributed.Future:
+        both = [dask.delayed(lambda rows, _: gate(rows))(it, dask.delayed(len)(it)) for it in parts]
+        return client.compute(mix(dd.from_delayed([*both, nothing], meta=META), "id"))
+
+    parts = [*map(dask.delayed(Gate()), source().to_delayed())]
+    gate, late = Gate(0), Gate(0)
+    nothing = dask.delayed(late)(rig.draw(0)[:0])
+    if future == "came first":
+        futures = client.compute(parts, optimize_graph=False)
+    job = start()
+    with late.holding(1):
+        with gate.holding():
+            if future == "came later":
+                futures = client.compute(parts, optimize_graph=False)
+            read = pd.concat(client.gather(futures))
+        tasks = [client.cluster.scheduler.tasks[each.key] for each in futures]
+        del futures
+        eventually(lambda: len(receipts(client)) == PARTS)
+        eventually(lambda: all(task.state == "released" for task in tasks))
+        rig.wipe(pool)
+    if source is seeded:
+        assert sorted(job.result(rig.PATIENCE_S).lot) == sorted(read.lot)
+    else:
+        assert isinstance(job.exception(rig.PATIENCE_S), LostError)

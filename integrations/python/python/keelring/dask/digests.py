@@ -45,13 +45,19 @@ def check(data: Any, digest: bytes) -> None:
         raise keelring.CorruptError("a shuffle's bytes are not those that were written")
 
 
-def may_have_padding(chunk: Any) -> bool:
-    """Padding holds whatever was in memory before, so it differs between equal arrays."""
-    return isinstance(chunk, np.ndarray) and (bool(chunk.dtype.names) or chunk.dtype.char in "gG")
+def may_pickle_unlike(chunk: Any) -> bool:
+    """Whether equal arrays of this kind can have other pickles.
+
+    Padding holds whatever was in memory before. A masked array sets its fill value at first use.
+    """
+    if not isinstance(chunk, np.ndarray):
+        return False
+    return np.ma.isMaskedArray(chunk) or bool(chunk.dtype.names) or chunk.dtype.char in "gG"
 
 
-def of_padded(chunk: np.ndarray) -> bytes:
-    return of_bytes(*_unpadded(np.asarray(chunk)), *_unpadded(np.asarray(np.ma.getmask(chunk))))
+def of_array(chunk: np.ndarray) -> bytes:
+    mask = np.ma.getmaskarray(chunk) if np.ma.isMaskedArray(chunk) else np.ma.nomask
+    return of_bytes(*_unpadded(np.asarray(chunk)), *_unpadded(np.asarray(mask)))
 
 
 def _unpadded(values: np.ndarray) -> Iterator[bytes]:

@@ -8,7 +8,7 @@ from dask.typing import Key
 from distributed.scheduler import TaskState
 from distributed.shuffle._core import id_from_key
 
-from keelring.dask.lineage import reach
+from keelring.dask.lineage import has_future, is_persisted, reach
 
 # A transfer task's metadata has its shuffle's id and its input's digest under this name.
 INPUT = "keelring-input"
@@ -25,6 +25,8 @@ class Run:
     has_ended: bool = False
     # The runs that took this one's result and are no longer on record. Nothing can undo those.
     escapes: int = 0
+    # Whether a user has had a future for the result, and so may have read it.
+    is_shown: bool = False
 
 
 class History:
@@ -53,11 +55,18 @@ class History:
             run.has_ended = True
             if state == "memory":
                 self._note_result(run)
+                self.note_future(task)
         elif not run.has_ended:
             del self._last[task.key]
         elif state == "waiting":
             self._replaced.append(self._last.pop(task.key))
             run.replaced.append(run)
+        elif state == "released" and has_future(task):
+            run.is_shown = False  # Dask has lost the result, and gives that future the next one.
+
+    def note_future(self, task: TaskState) -> None:
+        if is_persisted(task) and (run := self._last.get(task.key)):
+            run.is_shown = True
 
     def close(self, task: TaskState) -> None:
         """The task's last run is final. Another one would be for a new job, and not replace it."""
@@ -66,9 +75,9 @@ class History:
             for each in run.inputs:
                 each.escapes += 1
 
-    def note_overwritten(self, scattered: TaskState) -> None:
+    def note_overwritten(self, kept: TaskState) -> None:
         """The key has a new value, so the runs that took the old one cannot start afresh."""
-        for run in filter(None, (self._last.get(task.key) for task in scattered.dependents)):
+        for run in filter(None, (self._last.get(task.key) for task in kept.dependents)):
             run.escapes += 1
 
     def take_replaced(self) -> list[Run]:

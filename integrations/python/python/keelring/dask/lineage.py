@@ -43,7 +43,11 @@ def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
 
 
 def is_persisted(task: TaskState) -> bool:
-    return task.state == "memory" and any(at.client_key != KEEPER for at in task.who_wants or ())
+    return task.state == "memory" and has_future(task)
+
+
+def has_future(task: TaskState) -> bool:
+    return any(at.client_key != KEEPER for at in task.who_wants or ())
 
 
 def is_only_kept(task: TaskState) -> bool:

@@ -32,7 +32,7 @@ def take_back(scheduler: Scheduler, history: History, old: Iterable[Run]) -> set
         doubted = {run for run in found if not history.stands(run)}
     tasks = {run.task for run in heirs if history.stands(run)}
     if (
-        any(run.escapes for run in heirs)
+        any(run.escapes or run.is_shown for run in heirs)
         or not tasks <= lineage.behind_shuffles(scheduler)
         or any(_is_output(task) or not _may_drop(task) for task in tasks)
     ):

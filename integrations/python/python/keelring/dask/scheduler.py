@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import time
 import uuid
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Literal
 
 from dask.typing import Key
@@ -23,6 +23,7 @@ from keelring.dask import lineage, reruns
 from keelring.dask.copies import copy_result
 from keelring.dask.groups import Groups
 from keelring.dask.history import History
+from keelring.dask.kept import KeptInputs, let_go
 from keelring.dask.lineage import KEEPER
 from keelring.dask.pool import Pool
 from keelring.dask.worker import PoolSpec, PoolWorkerPlugin
@@ -60,10 +61,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def __init__(self, scheduler: Scheduler, pool: Pool) -> None:
         super().__init__(scheduler)
-        # A scatter through the scheduler calls the method, and a direct one calls the handler.
-        self._update_data, scheduler.update_data = scheduler.update_data, self._note_scatter
         scheduler.handlers.update(
-            update_data=self._note_scatter,
             retry=self._retry,
             shuffle_get_or_create=self._open_and_get,
             keelring_barrier=self._check_receipts,
@@ -77,8 +75,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         # How often each shuffle has lost a block. After that it avoids the pool.
         self._losses: dict[str, int] = {}
         self._history = History()
-        self._scattered: set[Key] = set()
-        self._is_release_due = False
+        self._kept = KeptInputs(scheduler, lambda task: self._history.note_overwritten(task))
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
         self._due: list[str] | None = None
@@ -110,21 +107,9 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
     ) -> None:
         self._end_finished_behind(keys)
-        # Without its scattered inputs, a shuffle that loses a parcel could not restart.
-        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
-        if keys := {task.key for task in lineage.irreplaceable_behind(barriers)}:
-            self._scattered |= keys
-            scheduler.client_desires_keys(keys, KEEPER)
-
-    def _note_scatter(self, *, who_has: Mapping[Key, Collection[str]], **details: Any) -> None:
-        """Dask would have dropped a value that only we keep, so a new one must take its place."""
-        tasks, stimulus_id = self.scheduler.tasks, f"keelring-scatter-{time.time()}"
-        kept = [tasks[key] for key in who_has if key in tasks and lineage.is_only_kept(tasks[key])]
-        self._update_data(who_has=who_has, **details)
-        for task in kept:
-            self._history.note_overwritten(task)
-            for worker in {each.address for each in task.who_has}.difference(who_has[task.key]):
-                self.scheduler.request_remove_replicas(worker, [task.key], stimulus_id=stimulus_id)
+        for key in keys:
+            self._history.note_future(scheduler.tasks[key])
+        self._kept.keep_behind(filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks))))
 
     def _retry(self, keys: Collection[Key], client: str | None = None) -> Any:
         self._end_finished_behind(keys)
@@ -192,9 +177,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     ) -> None:
         task = self.scheduler.tasks[key]
         self._history.note(task, finish)
-        if self._scattered and not self._is_release_due and lineage.ends_a_shuffle(task):
-            self._is_release_due = True
-            self.scheduler.loop.add_callback(self._release_scattered)
+        self._kept.note(task)
         is_sent_again = (start, finish) == ("processing", "released") and task.waiters
         if is_sent_again and id_from_key(key) in self._pooled:
             return  # Dask would end the run and keep its receipts. Our barrier can simply repeat.
@@ -226,14 +209,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             for newer, (id, each) in enumerate(lingering)
             if newer >= _LINGERING_MAX or each.holders or now - each.needed_at > self._pool.linger
         )
-        self._release_scattered()
-
-    def _release_scattered(self) -> None:
-        self._is_release_due = False
-        if self._scattered:
-            needed = {task.key for task in lineage.behind_shuffles(self.scheduler)}
-            self._let_go(self._scattered - needed)
-            self._scattered &= needed
+        self._kept.release_spent()
 
     async def _make_room(self, id: str, run_id: int) -> None:
         self._let_go(map(barrier_key, filter(self._lingers, self._pooled)))
@@ -243,8 +219,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         return self._barrier(id).state == "memory" and not self._barrier(id).waiters
 
     def _let_go(self, keys: Iterable[Key]) -> None:
-        if (keys := list(keys)) and KEEPER in self.scheduler.clients:
-            self.scheduler.client_releases_keys(keys, KEEPER)
+        let_go(self.scheduler, keys)
 
     def _end(self, id: str, stimulus_id: str) -> None:
         if shuffle := self.active_shuffles.get(id):

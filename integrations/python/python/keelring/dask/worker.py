@@ -19,9 +19,11 @@ from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
 import keelring
 from keelring.dask import digests, frames
+from keelring.dask.errors import losses_unwrapped
 from keelring.dask.history import INPUT
 from keelring.dask.manifest import ENTRY, Block, Manifest, Receipt
 from keelring.dask.pool import POOL_ERRORS, Pool, close_apart
+from keelring.dask.scatters import accept_new_values
 from keelring.dask.store import Store
 
 # Every worker gets the manifest, so entries of more bytes than this go into the pool.
@@ -84,6 +86,7 @@ class PoolRun:
         task.metadata[INPUT] = self.id, digest
         return Receipt(self.run_id, attempt, head, entries, digest)
 
+    @losses_unwrapped()
     def make_manifest(self, receipts: Sequence[Receipt]) -> Manifest:
         told = [(*each.attempt, each.digest) for each in receipts]
         match self.store.ask("barrier", receipts=told):
@@ -101,6 +104,7 @@ class PoolRun:
         parcel = self.store.offer(entries.view(np.uint8)) if is_large else None
         return Manifest(self.run_id, heads, parcel or entries, seals)
 
+    @losses_unwrapped()
     def read_output(self, manifest: Manifest, partition_id: Any) -> Any:
         self._refuse_misnumbered(partition_id)
         try:
@@ -144,8 +148,8 @@ class PoolRun:
             pickles += block
         encoded = b"".join(pickles)
         entries = self._entries(encoded, 0, sizes)
-        if digests.may_have_padding(data):
-            return encoded, entries, digests.of_padded(data)
+        if digests.may_pickle_unlike(data):
+            return encoded, entries, digests.of_array(data)
         return encoded, entries, digests.of_bytes(entries.tobytes())
 
     def _entries(self, encoded: bytes, head: int, sizes: dict[int, int]) -> np.ndarray:
@@ -175,6 +179,7 @@ class PoolWorkerPlugin(ShuffleWorkerPlugin):
     def setup(self, worker: Worker) -> None:
         super().setup(worker)
         worker.handlers["keelring_read"] = self._read_kept
+        accept_new_values(worker)
 
     def barrier(self, shuffle_id: str, run_ids: Sequence[Any]) -> Any:
         numbers = [getattr(each, "run_id", each) for each in run_ids]

@@ -1,0 +1,99 @@
+"""The inputs that the scheduler keeps for a restart, since nothing could compute them again.
+
+Dask would have dropped them. So they must give way to any new value or task of the same name.
+"""
+
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import Any
+
+from dask.typing import Key
+from distributed import Scheduler
+from distributed.scheduler import TaskState
+
+from keelring.dask import lineage
+from keelring.dask.lineage import KEEPER
+
+# A scatter that has reached a worker has so long to reach the scheduler, before it counts as dead.
+_SCATTER_S = 600
+
+
+def let_go(scheduler: Scheduler, keys: Iterable[Key]) -> None:
+    if (keys := list(keys)) and KEEPER in scheduler.clients:
+        scheduler.client_releases_keys(keys, KEEPER)
+
+
+class KeptInputs:
+    """`on_overwrite` is told of each kept result before its name gets another meaning."""
+
+    def __init__(self, scheduler: Scheduler, on_overwrite: Callable[[TaskState], None]) -> None:
+        self._scheduler, self._on_overwrite = scheduler, on_overwrite
+        self._keys: set[Key] = set()
+        # The keys whose new values are already on a worker, each with its scatter's deadline.
+        self._arriving: dict[Key, float] = {}
+        self._is_release_due = False
+        # A scatter through the scheduler calls the method, and a direct one calls the handler.
+        self._update_data, scheduler.update_data = scheduler.update_data, self._note_scatter
+        scheduler.handlers.update(update_data=self._note_scatter, keelring_yield=self._yield)
+        # This is Dask's first look at the tasks that it knows, when a new graph has come.
+        self._find_lost = scheduler._find_lost_dependencies
+        scheduler._find_lost_dependencies = self._make_way
+
+    def keep_behind(self, barriers: Iterable[TaskState]) -> None:
+        if keys := {task.key for task in lineage.irreplaceable_behind(barriers)}:
+            self._keys |= keys
+            self._scheduler.client_desires_keys(keys, KEEPER)
+
+    def note(self, task: TaskState) -> None:
+        """Follows the scheduler's transitions, inside which no other may begin."""
+        if self._keys and not self._is_release_due and lineage.ends_a_shuffle(task):
+            self._is_release_due = True
+            self._scheduler.loop.add_callback(self.release_spent)
+
+    def release_spent(self) -> None:
+        self._is_release_due, now = False, time.monotonic()
+        self._arriving = {key: until for key, until in self._arriving.items() if until > now}
+        if self._keys:
+            needed = {task.key for task in lineage.behind_shuffles(self._scheduler)}
+            needed.update(self._arriving)
+            let_go(self._scheduler, self._keys - needed)
+            self._keys &= needed
+
+    def _yield(self, keys: Collection[Key]) -> list[Key]:
+        """Which of a worker's values must yield to those that a scatter has brought it."""
+        for task in filter(
+            lineage.is_only_kept, filter(None, map(self._scheduler.tasks.get, keys))
+        ):
+            self._on_overwrite(task)
+            self._arriving[task.key] = time.monotonic() + _SCATTER_S
+        return [key for key in keys if key in self._arriving]
+
+    def _note_scatter(self, *, who_has: Mapping[Key, Collection[str]], **details: Any) -> None:
+        """Removes the old values from the workers that the scatter did not reach."""
+        yielded, stimulus_id = self._yield(who_has), f"keelring-scatter-{time.time()}"
+        self._update_data(who_has=who_has, **details)
+        for key in yielded:
+            del self._arriving[key]
+            holders = {each.address for each in self._scheduler.tasks[key].who_has}
+            for worker in holders.difference(who_has[key]):
+                self._scheduler.request_remove_replicas(worker, [key], stimulus_id=stimulus_id)
+
+    def _make_way(self, graph: Mapping[Key, Any], keys: set[Key]) -> Any:
+        """Drops what Dask would no longer have, if the new graph would be built on it.
+
+        That is a kept input, or a finished shuffle whose inputs are forgotten. Each one that goes
+        can leave a later shuffle without its inputs.
+        """
+        scheduler = self._scheduler
+        while stale := [
+            task
+            for task in lineage.needed_for(filter(None, map(scheduler.tasks.get, graph)))
+            if lineage.is_only_kept(task) and (task.key in self._keys or task.has_lost_dependencies)
+        ]:
+            # A restart now needs whatever these were made from.
+            self.keep_behind(lineage.open_barriers(scheduler))
+            for task in stale:
+                if task.key in self._keys:
+                    self._on_overwrite(task)
+            let_go(scheduler, (task.key for task in stale))
+        return self._find_lost(graph, keys)

@@ -1,0 +1,32 @@
+"""A worker ignores a scatter of a key that it has. That is wrong if only the plug-in keeps it."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from dask.sizeof import sizeof
+from dask.typing import Key
+from distributed import Worker
+
+
+def accept_new_values(worker: Worker) -> None:
+    def held(keys: Iterable[Key]) -> list[Key]:
+        return [key for key in keys if key in worker.data]
+
+    def replace(keys: Iterable[Key], data: dict[Key, Any], **details: Any) -> Any:
+        for key in held(keys):
+            task, size = worker.state.tasks[key], sizeof(data[key])
+            worker.data[key] = data[key]
+            worker.state.nbytes += size - task.get_nbytes()
+            task.nbytes = size
+        return type(worker).update_data(worker, data, **details)
+
+    async def from_outside(data: dict[Key, Any], **details: Any) -> Any:
+        if keys := held(data):
+            keys = await worker.scheduler.keelring_yield(keys=keys)
+        return replace(keys, data, **details)
+
+    def from_a_task(data: dict[Key, Any], **details: Any) -> Any:
+        """Dask does not await this call, so it cannot ask the scheduler."""
+        return replace(data, data, **details)
+
+    worker.handlers["update_data"], worker.update_data = from_outside, from_a_task
