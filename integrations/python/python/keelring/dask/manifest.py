@@ -1,6 +1,7 @@
 """The results of the transfer tasks and of the barrier, which say where each block is."""
 
 import dataclasses
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,7 +9,6 @@ from dask.typing import Key
 
 import keelring
 from keelring.dask import digests
-from keelring.dask.pool import Pool, past_losses
 
 
 class Overflow(NamedTuple):
@@ -19,6 +19,8 @@ class Overflow(NamedTuple):
 
 
 Place = keelring.ParcelRef | Overflow
+# A parcel, the buffer to fill, and the offset of its bytes in the parcel.
+Read = tuple[keelring.ParcelRef, memoryview, int]
 
 # A block reaches from its entry's start to the next one's.
 ENTRY = np.dtype([("start", np.int64), ("digest", f"V{digests.DIGEST_BYTES}")])
@@ -58,12 +60,11 @@ class Manifest:
     # The digest of each output's entries. These travel through Dask, and never through the pool.
     seals: tuple[bytes, ...]
 
-    def streams(self, output: int, pool: Pool) -> list[list[Block]]:
+    def streams(self, output: int, read: Callable[[list[Read]], None]) -> list[list[Block]]:
         """One output's blocks in the inputs' order. A head comes before those that share it."""
         if isinstance(self.entries, keelring.ParcelRef):
             rows: np.ndarray = np.empty((2, len(self.heads)), ENTRY)
-            read = pool.client().read_parcel_into
-            past_losses(read, self.entries, rows.view(np.uint8), offset=output * rows[0].nbytes)
+            read([(self.entries, rows.reshape(-1).view(np.uint8).data, output * rows[0].nbytes)])
         else:
             rows = self.entries[output : output + 2]
         digests.check(rows.tobytes(), self.seals[output])

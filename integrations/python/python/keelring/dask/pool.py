@@ -59,9 +59,18 @@ class Pool:
         )
 
     def client(self) -> keelring.Client:
-        # A pool that was made anew has another file, and so gets another client.
+        """A pool that was made anew has another file, and so gets another client.
+
+        The last client serves while the file is of no use, as in the middle of a copy.
+        """
         with _connecting:
-            return _connect(self, Path(self.file).read_bytes(), os.getpid())
+            last = _last_client(self, os.getpid())
+            try:
+                last[:] = [_connect(self, Path(self.file).read_bytes(), os.getpid())]
+            except POOL_ERRORS:
+                if not last:
+                    raise
+            return last[0]
 
     def join(self, name: str, keep: float = 0.0) -> keelring.Group:
         return past_losses(self.client().join_group, name, keep=keep)
@@ -77,6 +86,11 @@ def past_losses(call: Callable[_P, _T], *args: _P.args, **options: _P.kwargs) ->
 async def close_apart(close: Callable[[], None]) -> None:
     """Closes can wait long for silent wardens. They must not take the threads of the loop."""
     await asyncio.get_running_loop().run_in_executor(_closers, close)
+
+
+@functools.lru_cache(maxsize=4)
+def _last_client(pool: Pool, process: int) -> list[keelring.Client]:
+    return []
 
 
 @functools.lru_cache(maxsize=4)

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import logging
+import random
 import time
 import uuid
 from collections.abc import Collection, Iterable, Sequence
@@ -67,6 +68,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             keelring_barrier=self._check_receipts,
             keelring_make_room=self._make_room,
             keelring_overflow=self._overflow,
+            keelring_readers=self._readers,
             keelring_lost=self._lost,
             keelring_use=self._use,
         )
@@ -271,6 +273,14 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         if self._is_current(id, run_id):
             self._pooled[id].holders.add(worker)
             self._report("overflow", id, why)
+
+    def _readers(self, id: str, run_id: int, worker: str) -> list[str]:
+        """The workers that could read for this one. Those that could not write come last."""
+        if not self._is_current(id, run_id) or self._pooled[id].is_lost:
+            return []
+        others = [each.address for each in self.scheduler.running if each.address != worker]
+        random.shuffle(others)
+        return sorted(others, key=self._pooled[id].holders.__contains__)
 
     async def _lost(self, id: str, run_id: int, why: str) -> bool:
         """Whether the task that could not read its output should try again."""

@@ -19,7 +19,7 @@ from distributed.utils import sync
 
 import keelring
 from keelring.dask import digests
-from keelring.dask.manifest import Block, Overflow, Place
+from keelring.dask.manifest import Block, Overflow, Place, Read
 from keelring.dask.pool import POOL_ERRORS, Pool, past_losses
 
 
@@ -32,6 +32,8 @@ class Store:
         self._group: keelring.Group | None = None
         self._refusal: str | None = None
         self._overflows = False
+        # The worker that reads parcels for this one, which cannot.
+        self._stand_in: str | None = None
         # Dask's setting `distributed.p2p.storage.disk` chooses between these two.
         self._folder = Path(worker.local_directory, Path(group).name) if disk else None
         self._memory: dict[str, bytes] = {}
@@ -74,12 +76,33 @@ class Store:
             else:
                 parcels.append((block.place, buffer, block.start))
         if parcels:
-            past_losses(self._pool.client().read_parcels_into, parcels)
+            self.read_parcels(parcels)
         if kept:
             sync(self._worker.loop, self._fetch, kept)
         for block, buffer in pieces:
             digests.check(buffer, block.digest)
         return wholes
+
+    def read_parcels(self, reads: list[Read]) -> None:
+        """An old key, an eviction or a firewall can cut one worker off. That loses no parcel."""
+        if self._stand_in and self._read_through(self._stand_in, reads):
+            return
+        try:
+            past_losses(self._pool.client().read_parcels_into, reads)
+        except POOL_ERRORS as error:
+            if isinstance(error, keelring.ParcelGoneError | keelring.CorruptError):
+                raise
+            until = time.monotonic() + self._pool.timeout
+            for worker in self.ask("readers", worker=self._worker.address):
+                if time.monotonic() < until and self._read_through(worker, reads):
+                    self._stand_in = worker
+                    return
+            raise
+
+    def read_for_another(self, spans: Sequence[tuple[bytes, int, int]]) -> list[bytearray]:
+        reads = [(keelring.ParcelRef(ref), bytearray(size), start) for ref, start, size in spans]
+        past_losses(self._pool.client().read_parcels_into, reads)
+        return [buffer for _, buffer, _ in reads]
 
     def read_kept(self, name: str, start: int, size: int) -> bytes:
         if not self._folder:
@@ -142,13 +165,27 @@ class Store:
         if self._folder:
             shutil.rmtree(self._folder, ignore_errors=True)
 
+    def _read_through(self, worker: str, reads: list[Read]) -> bool:
+        spans = [(bytes(parcel), start, len(buffer)) for parcel, buffer, start in reads]
+        fill = self._fill([buffer for _, buffer, _ in reads], worker, "keelring_relay", spans)
+        try:
+            # The other worker may itself wait a whole timeout for the pool.
+            sync(self._worker.loop, asyncio.wait_for, fill, 2 * self._pool.timeout)
+        except POOL_ERRORS:
+            self._stand_in = None
+            return False
+        return True
+
+    async def _fill(self, buffers: list[memoryview], worker: str, handler: str, spans: Any) -> None:
+        read = getattr(self._worker.rpc(worker), handler)
+        reply = await read(id=self._run.id, run_id=self._run.run_id, spans=spans)
+        for buffer, data in zip(buffers, reply, strict=True):
+            buffer[:] = data
+
     async def _fetch(self, reads: list[tuple[Overflow, memoryview, int]]) -> None:
         async def from_worker(address: str) -> None:
             own = [read for read in reads if read[0].worker == address]
             spans = [(place.name, start, len(buffer)) for place, buffer, start in own]
-            read = self._worker.rpc(address).keelring_read
-            reply = await read(id=self._run.id, run_id=self._run.run_id, spans=spans)
-            for (_, buffer, _), data in zip(own, reply, strict=True):
-                buffer[:] = data
+            await self._fill([buffer for _, buffer, _ in own], address, "keelring_read", spans)
 
         await asyncio.gather(*map(from_worker, {place.worker for place, _, _ in reads}))

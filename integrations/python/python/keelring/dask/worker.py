@@ -65,7 +65,7 @@ class PoolRun:
         workers = outputs if self._is_frame else self._slots
         diskless = dataclasses.replace(spec.inner, disk=False)
         self._run = diskless.create_run_on_worker(run_id, span_id, workers, plugin)
-        self._pool, self._worker = spec.pool, plugin.worker
+        self._worker = plugin.worker
         self.store = Store(plugin.worker, self._run, spec.pool, spec.group, spec.disk)
         if not spec.uses_pool:
             self.store.avoid_pool()
@@ -108,7 +108,7 @@ class PoolRun:
     def read_output(self, manifest: Manifest, partition_id: Any) -> Any:
         self._refuse_misnumbered(partition_id)
         try:
-            streams = manifest.streams(self._slots[partition_id], self._pool)
+            streams = manifest.streams(self._slots[partition_id], self.store.read_parcels)
             buffers = self.store.read(streams)
         except POOL_ERRORS as error:
             if not self.store.ask("lost", why=repr(error)):
@@ -178,7 +178,7 @@ class PoolWorkerPlugin(ShuffleWorkerPlugin):
 
     def setup(self, worker: Worker) -> None:
         super().setup(worker)
-        worker.handlers["keelring_read"] = self._read_kept
+        worker.handlers.update(keelring_read=self._read_kept, keelring_relay=self._relay)
         accept_new_values(worker)
 
     def barrier(self, shuffle_id: str, run_ids: Sequence[Any]) -> Any:
@@ -199,3 +199,9 @@ class PoolWorkerPlugin(ShuffleWorkerPlugin):
     ) -> list[Serialize]:
         store = (await self._get_shuffle_run(id, run_id)).store
         return await asyncio.to_thread(lambda: [Serialize(store.read_kept(*at)) for at in spans])
+
+    async def _relay(
+        self, id: str, run_id: int, spans: Sequence[tuple[bytes, int, int]]
+    ) -> list[Serialize]:
+        store = (await self._get_shuffle_run(id, run_id)).store
+        return [*map(Serialize, await asyncio.to_thread(store.read_for_another, spans))]

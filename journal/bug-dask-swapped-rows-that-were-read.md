@@ -1,0 +1,15 @@
+# After a server's loss, a Dask job swapped rows that the program had read
+
+**Who found it.** An independent test of the connectors.
+
+**How it showed.** A program gathered the futures of an unseeded source, shuffled them, and let them go. A server lost its memory. The job started afresh without an error, and had none of the 4,000 tokens that the program had read.
+
+**The cause.** Old rows counted as having escaped only if a task had taken them, or if a user had a future for them *now*.
+
+**The fix.** A run's result counts as read once a user has had a future for it. The exception is a result that Dask itself loses while the future exists, since Dask then gives that future the next run's rows.
+
+**Another option.** The plug-in could keep every persisted input until its shuffle has finished, and such a job would then finish. But `table = table.shuffle(...).persist()` is the usual way to write a shuffle, and the workers would hold both tables at once in every job, with no fault. We did not build that.
+
+**The cost.** A job now fails with `LostError` if its persisted input has no seed, was released, and must run again, even if the program never read it. It used to start afresh. The scheduler cannot tell, because a client may fetch straight from the workers.
+
+**The test.** `test_a_loss_swaps_no_rows_that_the_program_has_read`, which failed before with an unseeded source.

@@ -1,0 +1,23 @@
+# With no fault, a Dask job got the previous batch's rows
+
+**Who found it.** An independent test of the connectors.
+
+**How it showed.** A program scattered each batch under fixed names, shuffled it, and released the futures. It scattered the next batch while the first shuffle was still open. All 4,000 scattered rows of the second job were the first batch's. Plain Dask was right.
+
+**The cause.** The plug-in keeps scattered inputs for a restart, and a worker ignores a scatter of a key that it has. [An earlier fix](bug-dask-kept-an-earlier-batch.md) removed the old value only from the *other* workers, and its test always scattered to another worker.
+
+We looked for other ways in which a kept input could pass for a new one, and found two.
+
+- A new graph that defined a task under the name of a kept result, or of a released task after one, was built on the old one. That also gave the first batch's rows.
+- If the shuffle ended while a scatter was on its way, the plug-in freed the key on the worker that had just been sent the new value.
+
+**The fix.** `kept.py` now has all the rules for kept inputs.
+
+- A worker that is sent a key that it has asks the scheduler whether only the plug-in keeps it. If so, it takes the new value, and the key stays until the scatter has reached the scheduler.
+- Before Dask builds a graph, the plug-in drops each kept input on which that graph would be built.
+
+**Other options.** A worker could always replace a value. That needs no question, but changes what plain Dask does with a key that is still in use. We do it only for a scatter from inside a task, where Dask does not await the call. Private keys for kept inputs would need the tasks after them to be rewritten.
+
+**The cost.** One round trip to the scheduler for each worker that already has some key of a scatter. Each new graph takes one more pass over its keys. A restart fails the earlier job once its input has given way to other rows.
+
+**The tests.** Three in `test_scatter.py`, which all failed before: `test_a_scatter_replaces_a_kept_value_on_its_own_worker`, `test_a_scatter_that_meets_the_end_of_a_shuffle_keeps_its_value` and `test_a_new_graph_is_not_built_on_a_kept_input`. The first form of the last one hung, and we suspected the fix. But plain Dask hangs there too, if a worker remembers a task that then gets other inputs. So the test uses a fresh worker.
