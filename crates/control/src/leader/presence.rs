@@ -333,9 +333,7 @@ impl Presence {
             return None;
         }
         self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
-        let is_due = groups
-            .next_due()
-            .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
+        let is_due = groups.has_due(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
         // The next leader must not take an old cold start for a recent one.
         let ends_grace = groups.living().len() > 0
             && (Duration::from_millis(1)..=self.counted.1).contains(&groups.grace())

@@ -19,7 +19,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(300);
 const LONG_ABSENT_MAX: usize = 1 << 14;
 
 impl State {
-    /// Deciding, writing and applying so many rows takes about 10 ms.
+    /// Deciding, writing and applying so many rows takes some tens of milliseconds.
     pub const ROWS_AT_ONCE: usize = 8_192;
 
     /// Decides a tick, and says whether it has left work for another that has `seen` as much.

@@ -50,20 +50,20 @@ impl Groups {
         listed.iter().filter_map(|&id| Some((id, self.get(id)?)))
     }
 
-    /// After how much time a tick would end a group, or begin its keep time.
-    pub fn next_due(&self) -> Option<Duration> {
-        let due = |group: &Group| match self.left(group) {
-            Left::Lately(_) => Some(Duration::ZERO),
-            _ => self.time_left(group),
+    /// Whether a tick would begin a keep time, or end a group after a time that `is_soon`. The search stops at the first.
+    pub fn has_due(&self, is_soon: impl Fn(Duration) -> bool) -> bool {
+        let is_due = |group: &Group| {
+            matches!(self.left(group), Left::Lately(_))
+                || self.time_left(group).is_some_and(&is_soon)
         };
-        let of_all = || self.living.values().filter_map(due).min();
+        let of_all = || self.living.values().any(is_due);
         if matches!(self.now.restarted, Left::Lately(_)) {
             return of_all();
         }
         let absent = self.clients.values().filter(|it| it.is_absent());
-        let ids = absent.flat_map(|it| it.groups.iter()).chain(&self.shortlists.left);
-        let first = ids.filter_map(|&id| due(self.get(id)?)).min();
-        debug_assert_eq!(first, of_all());
-        first
+        let mut ids = absent.flat_map(|it| it.groups.iter()).chain(&self.shortlists.left);
+        let has_due = ids.any(|&id| self.get(id).is_some_and(is_due));
+        debug_assert_eq!(has_due, of_all());
+        has_due
     }
 }
