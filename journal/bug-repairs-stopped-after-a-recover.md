@@ -16,7 +16,7 @@
 
 **A first attempt was not enough.** It set that doubt only when shares were taken in. A server that died during the rebuild, before its shares were read, was then removed after a survey had already ended the doubt. We found that by reading, and a scene confirmed it. The loss of an unsurveyed server now sets the doubt too.
 
-**Cost.** A calm pool's leader reads the tables and the heads of all pairs every 30 s, where it used to stop after 90 s. It rests for 20 times as long as such a survey took, as the scrub does. A survey of pairs now walks only the groups that have pairs. We did not time either on a large pool.
+**Cost.** A calm pool's leader reads the tables and the heads of all pairs every 30 s, where it used to stop after 90 s. It rests for 20 times as long as such a survey took, as the scrub does. A survey of pairs now walks only the groups that have pairs. In the simulator, the leader of 50 calm pairs posted 23,124 verbs in 300 s, where it had posted 22,044. We did not time a large pool.
 
 **Tests.** `repairs/long-after-a-rebuild` fails on 80dc559a. `repairs/list-after-a-rebuild` and `repairs/list-after-a-loss-in-a-rebuild` each catch a planted bug.
 Every play now also ends with one rule: once all is calm, each pair has two copies in two racks within 60 s, or else no server has room and the leader's count is not zero.

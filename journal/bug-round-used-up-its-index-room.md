@@ -27,10 +27,12 @@
 **Figures,** from the scripts that showed the bug, on a busy machine. Of 4,660 lost copies beside 4,396 free slots, 4,392 came back. The drain of 5,870 parts ended after 3 s.
 
 **Cost.** Each round has one more seal and one more free for each forwarding, on up to four hosts. A host that has no room for the index beside one copy gets none, unless two other racks have a booking.
-COST
+In the simulator, with round trips of 2 ms, the repair of 50 pairs took 2,056 of the leader's verbs where it had taken 1,988. Its index was committed after 0.99 s, where it had been after 0.93 s. We did not time real processes.
 
 **What is left.** A client can take a booking's slot in the few round trips between its free and the index's claim. The pairs then [count as lacking](bug-status-hid-pairs-in-one-rack.md) until the index has a second rack. Places for groups and room in the map are not booked.
 
 **Tests.** `repairs/too-few-slots`, `repairs/drain-beside-full-tables` and `repairs/host-fills-up-in-a-round` fail on 80dc559a. `repairs/last-two-pages` needs the smaller round, and `a_repair_makes_the_copies_for_which_there_are_pages` the bodies' pages.
 
 The bookings hid two planted bugs from their scenes, since a booking is now a round's first seal, and needs pages. `moves/lost-index-beside-garbage` and `moves/host-is-removed-in-a-drain` each kept their variant, and got a second that catches the bug again. `repairs/leader-fails-beside-a-booking` strikes at the verbs that a round has gained.
+
+**Our mistakes.** The first two versions of the test for bodies passed with the planted bug, since the slots that need no page took the whole last load. The new timing also made seed 427 of `moves/free-in-a-move` meet an older bug of the client, in which a free waits for a seat on an emptied server.

@@ -152,15 +152,15 @@ fn a_repair_makes_the_copies_for_which_there_are_pages() {
     idle.close().unwrap();
     let drain = |server: usize| succeeds(&file, &format!("server drain {server}"));
     let lend = |server| succeeds(&file, &format!("server add {}", pool.address(server).unwrap()));
-    // Server 2 keeps 4,000 free pages, and the others get the pairs.
+    // Server 2 keeps 2,880 free pages, and the others get the pairs.
     _ = [0, 1].map(drain);
-    let _holder = fixture::Holder::new(&pool, "holder", PAGES as usize - 4_000);
+    let holder = fixture::Holder::new(&pool, "holder", PAGES as usize - 2_880);
     _ = [0, 1].map(lend);
     drain(2);
     let client = Client::connect(&pool, Options::default()).unwrap();
     let job = client.join_group("job", KEEP).unwrap();
     for _ in 0..2_200 {
-        job.put_with(b"", &[7; 8_000], StoreOptions::default().with_copies(2)).unwrap();
+        job.put_with(b"", &[7; 4_000], StoreOptions::default().with_copies(2)).unwrap();
     }
     client.close().unwrap();
     lend(2);
@@ -173,7 +173,7 @@ fn a_repair_makes_the_copies_for_which_there_are_pages() {
         let lacking = groups.iter().find(|it| it.label.name == "job")?.lacking?;
         let status = json(&file, "status");
         let host = status["servers"].as_array()?.iter().find(|it| it["server"] == 2)?;
-        let is_full = host["sealed"].as_u64()? > 3_850;
+        let is_full = host["sealed"].as_u64()? + holder.answers_for() + 120 > PAGES.into();
         (is_full && (1..1_000).contains(&lacking)).then_some(())
     });
 }

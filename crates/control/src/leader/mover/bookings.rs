@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use super::copier::Copier;
+use super::copier::{Copier, Need};
 use super::indexes::Indexes;
 use super::jobs::Jobs;
 use super::sight::Sight;
@@ -24,13 +24,6 @@ pub(super) enum Plan {
     Ample,
     /// Room for one index that has so many more entries. The round does no more jobs than that.
     Lean(usize),
-}
-
-/// The room that a forwarding needs.
-#[derive(Clone, Copy)]
-pub(super) struct Need {
-    pub pages: usize,
-    pub slots: usize,
 }
 
 impl Plan {

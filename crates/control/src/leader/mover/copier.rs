@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
-use super::bookings::Need;
 use super::sight::{room, slot_of, spot_of};
 use crate::leader::Leader;
 use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
@@ -46,6 +45,13 @@ pub(super) async fn has_copier(conn: &Connection) -> Result<bool, Fault> {
     Ok(seats.any(|(holder, word)| {
         holder.names(ID) && !matches!(word.state, SeatState::Free | SeatState::Quarantined)
     }))
+}
+
+/// The room that a booking takes.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    pub pages: usize,
+    pub slots: usize,
 }
 
 pub(super) struct Copier {

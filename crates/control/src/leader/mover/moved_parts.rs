@@ -10,8 +10,8 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
-use super::bookings::{Need, Plan};
-use super::copier::Copier;
+use super::bookings::Plan;
+use super::copier::{Copier, Need};
 use super::jobs::{Job, Jobs, Kind, Load};
 use super::sight::{PARTS_AT_ONCE, fetch, room};
 use keelring_protocol::council::Deposed;
