@@ -1,13 +1,14 @@
 """Cached rows and later shuffles that outlive what they were made from, or are outlived by it."""
 
 import tempfile
+import time
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Application, Pool, eventually, finished_maps
-from pyspark import RDD
+from pyspark import RDD, TaskContext
 from rerun_checks import ALL, expect_refusal, fail_to_read, placements
 from row_checks import sql_on, wait_until_used
 from scenario import KEEP_SHUFFLES, kill_executors, say
@@ -73,6 +74,28 @@ def broadcast_join(app: Application) -> RDD:
     return rows
 
 
+def refuse_half_a_result(app: Application) -> None:
+    """The executor dies when a stage has the rows of a cache, and has yet to get those of its shuffle."""
+
+    def hold(pairs: Iterator[tuple[int, int]]) -> Iterator[tuple[int, int]]:
+        Path(f"{gate}-{TaskContext.get().partitionId()}").touch()
+        while gate.exists():
+            time.sleep(0.1)
+        return pairs
+
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as threads:
+        (gate := Path(folder, "gate")).touch()
+        rows = tokens(app)
+        both = rows.union(reshuffled(rows).mapPartitions(hold))
+        job = threads.submit(expect_refusal, "half a result has the lost block's rows", both)
+        try:
+            eventually(lambda: len(list(gate.parent.glob("gate-*"))) == 2, "both cores are held")
+            replace_executor(app)
+        finally:
+            gate.unlink()
+        job.result()
+
+
 def lost_caches() -> None:
     master = "local-cluster[1,2,1024]"
     with Pool(64, servers=1) as pool, sql_on(pool, master, KEEP_SHUFFLES) as app:
@@ -112,6 +135,7 @@ def lost_caches() -> None:
         say("a block that comes back the same costs its map tasks, and one of each later stage")
         expect_refusal("a result has the lost block's rows", of_used.join(used, 2))
         expect_refusal("a broadcast has the lost block's rows", of_broadcast)
+        refuse_half_a_result(app)
         say("other rows are refused once a result or a broadcast has the earlier ones")
 
         count = join_around_a_death(app)

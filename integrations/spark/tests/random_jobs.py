@@ -8,7 +8,6 @@ SEEDS=100-199 chooses the seeds. A seed chooses the job, the faults and their mo
 
 import os
 import random
-import sys
 import tempfile
 import time
 import uuid
@@ -28,7 +27,9 @@ from row_checks import sql_on, wait_until_used
 from scenario import say
 
 IDS = range(600)
-SEEDS = "0-3"
+SEEDS = "6-9"
+# The second is Spark's own, where a result stage has begun.
+REFUSALS = REFUSAL, "Spark cannot rollback"
 
 
 @dataclass
@@ -107,15 +108,14 @@ class Job:
         pinned = step(rows, self.choose(*pins))
         if self.choose("cache", "no cache") == "cache":
             pinned = pinned.cache()
-        is_shuffled = False
         for side in "left:", "right:":
             self.steps.append(side)
-            branch = pinned
+            branch, is_shuffled = pinned, False
             for _ in range(self.dice.randrange(3)):
                 branch = step(branch, kind := self.choose("by token", "at random", "cache"))
                 is_shuffled |= kind != "cache"
-            # A job without a shuffle is Spark's own affair.
-            if side == "right:" and not is_shuffled:
+            # If result tasks draw a lost block's tokens again, no shuffle can notice, and Spark alone mixes them too.
+            if not is_shuffled:
                 branch = step(branch, self.choose("by token"))
             yield branch
 
@@ -159,8 +159,10 @@ def run(app: Application, pool: Pool, seed: int) -> str:
             for gate in faults:
                 gate.unlink(missing_ok=True)
     if error:
-        assert faults and REFUSAL in str(error), f"{story}: {str(error)[:3000]}"
-        print(f"{story} is refused", file=sys.stderr)
+        assert faults and any(text in str(error) for text in REFUSALS), (
+            f"{story}: {str(error)[:3000]}"
+        )
+        say(f"{story} is refused")
         return "refused"
     counts = Counter(map(tuple, outcome.result()))
     is_right = sorted(id for _, id in counts) == list(IDS) and set(counts.values()) == {2}
