@@ -27,7 +27,7 @@ def test() -> tuple[bool, str]:
         pool.stop(pool.nodes[0]), pool.stop(pool.wardens[0]), pool.wipe_warden(0)
         volume.rename(pool.dir / name)
         if name == "hidden":
-            pool.must("key", "add")
+            pool.must("key", "add", "--force")
     serve("hidden")
     try:
         keelring.Client(pool.file, timeout=5).grab(1, timeout=10)
