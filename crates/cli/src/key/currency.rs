@@ -4,8 +4,8 @@
 //! would then lock the clients out, and admit a retired key again.
 
 use anyhow::{Result, bail, ensure};
-use keelring::admin::{self, WardenReport};
-use keelring::{ConnectError, Error, Invalid, Pool, Unusable};
+use keelring::admin;
+use keelring::{ConnectError, Error, Pool, Unusable};
 
 use crate::flags::PoolFile;
 use crate::parallel::at_once;
@@ -39,17 +39,28 @@ impl Currency {
         let nodes = at_once(pool.numbers(), |server| Node::ask(&pool, server));
         let count = |kind| nodes.iter().filter(|&&it| it == kind).count();
         let admitting = count(Node::Agrees) + count(Node::HasRetired);
-        // A few nodes may themselves have missed a change.
-        let is_refused = count(Node::Refuses) >= admitting.max(1);
         ensure!(
-            !is_refused && count(Node::HasNewer) == 0,
-            "{path} is out of date, since the nodes have another key; {REMEDY}"
+            count(Node::HasNewer) == 0,
+            "{path} is out of date, since the nodes have a newer key; {REMEDY}"
         );
-        // Without a leader, the question would wait in vain.
-        if admin::wardens(&pool)?.iter().any(|it| matches!(it.1, Ok(WardenReport::Leads(_))))
-            && let Err(Error::Invalid(Invalid::Change(why))) =
-                admin::run(&pool, async |operator| operator.expect_obeyed().await)
-        {
+        let (mut admitters, mut refusers) = (admitting, Vec::new());
+        for (server, _) in pool.numbers().zip(&nodes).filter(|(_, it)| **it == Node::Refuses) {
+            refusers.push(format!("server {server}"));
+        }
+        for (address, report) in admin::wardens(&pool)? {
+            admitters += usize::from(report.is_ok());
+            if matches!(report, Err(ConnectError::WrongKey)) {
+                refusers.push(format!("warden {address}"));
+            }
+        }
+        // A few may themselves have missed a change.
+        ensure!(
+            refusers.len() < admitters.max(1),
+            "{path} is out of date, unless these have missed a change of key: {}. Give them this \
+             file if so, and otherwise {REMEDY}",
+            refusers.join(", ")
+        );
+        if let Some(why) = admin::objection(&pool)? {
             bail!(why);
         }
         Ok(match admitting {

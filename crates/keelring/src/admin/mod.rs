@@ -59,7 +59,7 @@ pub use levels::{Levels, levels, raise_level};
 pub use {
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},
     keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
-    wardens::{pleaded_seats, stale_keys, wardens},
+    wardens::{objection, pleaded_seats, stale_keys, wardens},
 };
 
 #[cfg(doc)]

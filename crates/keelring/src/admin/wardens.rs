@@ -25,3 +25,10 @@ pub fn stale_keys(pool: &Pool) -> Result<std::collections::BTreeSet<std::net::Ip
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).stale_keys().await)
 }
+
+/// Why some warden would refuse a change with this pool file, if one would. That needs no leader.
+#[doc(hidden)]
+pub fn objection(pool: &Pool) -> Result<Option<String>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).objection().await)
+}

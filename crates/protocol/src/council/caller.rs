@@ -16,6 +16,7 @@ use super::{
     PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode, encode,
     stored_lists, within,
 };
+use crate::map::{self, ImportPiece, ImportReply};
 use crate::{Fault, Unusable};
 
 /// The pause between two attempts doubles from the first of these to the second.
@@ -142,6 +143,13 @@ impl Caller {
             .filter_map(|it| it.1)
             .flatten()
             .collect()
+    }
+
+    /// Why some warden would refuse this caller's commands, if one would. That needs no leader, and changes nothing.
+    pub async fn objection(&self) -> Option<String> {
+        let check = encode(&map::Request::Import(ImportPiece::STRAY));
+        let answers = self.ask_each::<Vec<u8>>(&Request::Call(&check)).await;
+        answers.into_iter().find_map(|(_, answer)| decode::<ImportReply>(&answer?)?.err())
     }
 
     /// Each warden's address, and its answer unless it is silent.
