@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Failure;
 use super::lookup::{Goal, Lookup};
 use super::remote::{Sought, Source, Wanted};
+use super::sessions::READS_MAX;
 use super::strays::{heads, read_table};
 use super::trees::Freer;
 use super::visits::Visits;
@@ -95,10 +96,7 @@ pub(super) async fn judge(
             (Fate::Sealed(slot), _)
                 if it.head.is_root && !planted!("second-root-stays-unpaired") =>
             {
-                let [from, to] = [Spot::NO_SLOT, slot].map(|slot| Pair::word(it.head.nonce, slot));
-                let address =
-                    visits.own.locate_parts(steps::ORPHANS, &[it.at]).await?[0] + Part::TWIN_AT;
-                pairings.push(CasOp { step: "root.pair", address, from, to });
+                pairings.push(Pairing { second: it.at, nonce: it.head.nonce, first_slot: slot });
             }
             (Fate::Sealed(_), _) => {}
             // A repair may have discarded the first root.
@@ -118,7 +116,28 @@ pub(super) async fn judge(
             Fate::Unknown => doubtful.push(it),
         }
     }
-    visits.own.cas_all(&pairings).await.map(|_| orphans)
+    pair_all(visits.own, &pairings).await.map(|()| orphans)
+}
+
+/// A second root, and the slot in which its first root was sealed.
+pub(super) struct Pairing {
+    pub second: SlotRef,
+    pub nonce: u64,
+    pub first_slot: u32,
+}
+
+/// Pairs those of some second roots that are there and unpaired. A crash leaves the others as they were.
+pub(super) async fn pair_all(conn: &Connection, pairings: &[Pairing]) -> Result<(), Fault> {
+    for pairings in pairings.chunks(READS_MAX) {
+        let slots = Vec::from_iter(pairings.iter().map(|it| it.second));
+        let bodies = conn.locate_parts(steps::ORPHANS, &slots).await?;
+        let swaps = pairings.iter().zip(bodies).map(|(it, body)| {
+            let [from, to] = [Spot::NO_SLOT, it.first_slot].map(|slot| Pair::word(it.nonce, slot));
+            CasOp { step: "root.pair", address: body + Part::TWIN_AT, from, to }
+        });
+        conn.cas_all(&Vec::from_iter(swaps)).await?;
+    }
+    Ok(())
 }
 
 /// A server that cannot be used leaves every doubt.

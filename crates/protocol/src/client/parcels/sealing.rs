@@ -20,7 +20,7 @@ use super::calls::WINDOW;
 use super::groups::Member;
 use super::leftovers::Doubt;
 use super::moves::parts_per_commit;
-use super::remote::Sought;
+use super::remote::{Remote, Sought};
 use super::request::{PartMove, PartRequest, Placed};
 use super::rollback::sought;
 use super::vacancies::lacks_slots;
@@ -28,6 +28,7 @@ use super::{Failure, ParcelError, ParcelRef, Parcels};
 use crate::base::timing::RECONNECT;
 use crate::client::cache::{Handle, Refusal};
 use crate::client::servers::Need;
+use crate::client::transfer::Delay;
 use crate::council::within;
 use crate::layout::{Copies, Link, Pair, Part, SealedBy, ServerState, Spot, short_format};
 use crate::map::Map;
@@ -36,6 +37,9 @@ use crate::{Branch, Connection, HeldPage, Instant, LeaseId, ServerId, planted};
 
 /// One copy of a part, and the pages that it is to take over. A level has the copies of each part side by side.
 type Draft = (LeaseId, Part, Vec<HeldPage>);
+
+/// The servers that have had no room for an empty parcel, and what each has said.
+type Cramped = BTreeMap<usize, ParcelError>;
 
 /// The two servers of each part of a pair.
 #[derive(Default)]
@@ -58,6 +62,19 @@ fn slots_for(runs: &[(ServerId, usize)]) -> impl Iterator<Item = (ServerId, usiz
     let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::SUMMED_PAGES_MAX);
     let mut root = usize::from(runs.iter().map(leaves).sum::<usize>() > 1);
     runs.iter().map(move |run| (run.0, leaves(run) + std::mem::take(&mut root)))
+}
+
+/// The servers of these shares that a map calls silent. It fails if one of them has been lost.
+fn silent_among(shares: &BTreeMap<usize, Share>, map: &Map) -> Result<BTreeSet<usize>, Failure> {
+    let mut silent = BTreeSet::new();
+    for (&server, share) in shares.iter().filter(|_| !planted!("covered-server-gets-a-pair")) {
+        let is_replaced = map.latest_format_id(server).is_some_and(|id| id != share.format_id);
+        if is_replaced || !map.lists(server) {
+            return Err(Failure::unreachable(server));
+        }
+        silent.extend(map.silent.get(&server));
+    }
+    Ok(silent)
 }
 
 /// A seal that is under way.
@@ -119,11 +136,40 @@ impl Parcels {
         sums: &[u32],
         until: Instant,
     ) -> Result<ParcelRef, Failure> {
+        // An empty parcel has no pages that tie it to a server, so it turns from those that have no room.
+        let mut cramped = Cramped::default();
+        loop {
+            let outcome = self.seal_once(member, key, (pages, len), sums, &cramped, until).await;
+            match outcome {
+                Err(Failure::Parcel(
+                    why @ (ParcelError::TableFull { server }
+                    | ParcelError::TooManyGroups { server }),
+                )) if pages[0].is_empty()
+                    && !cramped.contains_key(&server)
+                    && self.runtime.now() < until
+                    && !planted!("empty-put-stays-with-a-full-table") =>
+                {
+                    cramped.insert(server, why);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn seal_once(
+        &self,
+        member: &Member,
+        key: &[u8],
+        (pages, len): (&[&[Handle]], u64),
+        sums: &[u32],
+        cramped: &Cramped,
+        until: Instant,
+    ) -> Result<ParcelRef, Failure> {
         let (nonce, count) = (self.runtime.random(u64::MAX), pages.len());
         let copies = if count == 1 { Copies::One } else { Copies::Two };
         let mut level = self.cut_into_parts(pages, sums, Part::new(nonce, len, &[])).await;
         while level.len() < count {
-            let lease = self.await_lender(level.first().map(|it| it.0), until).await?;
+            let lease = self.await_lender(level.first().map(|it| it.0), cramped, until).await?;
             level.push((lease, Part::new(nonce, len, &[]), Vec::new()));
         }
         let twins = &if count == 1 { Twins::default() } else { Twins::of(&level) };
@@ -184,10 +230,14 @@ impl Parcels {
         }
         let reference = self.seal_roots(seal, level).await?;
         self.report_refills(unreported.take(), until).await?;
+        let mut silent = BTreeSet::new();
         for root in reference.twin.iter().flat_map(|twin| [reference.server(), twin.server()]) {
             if !planted!("one-copy-is-confirmed-as-two") {
-                self.expect_counted((member, twins), root, &shares, until).await?;
+                silent.extend(self.expect_counted((member, twins), root, &shares, until).await?);
             }
+        }
+        if !silent.is_empty() {
+            Box::pin(self.uncover(member, silent, &shares, until)).await?;
         }
         Ok(reference)
     }
@@ -211,14 +261,14 @@ impl Parcels {
     }
 
     /// The wardens may have searched for a server's pairs before ours existed. They tell the other servers first.
-    /// So they do before they search for pairs that share a rack.
+    /// So they do before they search for pairs that share a rack. Gives the seal's servers that they call silent.
     async fn expect_counted(
         &self,
         (member, twins): (&Member, &Twins),
         root: usize,
         shares: &BTreeMap<usize, Share>,
         until: Instant,
-    ) -> Result<(), Failure> {
+    ) -> Result<BTreeSet<usize>, Failure> {
         let read = async |conn: &Rc<Connection>| self.sessions.newer_map(conn).await;
         let newer = self.sessions.on_server(root, until - self.runtime.now(), read).await?;
         let are_apart = twins.are_apart(newer.as_ref().unwrap_or(&self.sessions.settings()));
@@ -226,21 +276,40 @@ impl Parcels {
         if !are_apart && !planted!("late-rack-goes-untold") {
             _ = self.groups.tell(Change::SharesRack(member.id), until).await?;
         }
-        for (&server, share) in shares.iter().filter(|_| !planted!("covered-server-gets-a-pair")) {
-            let (is_lost, is_silent) = {
-                let known = self.sessions.settings();
-                let map = newer.as_ref().unwrap_or(&known);
-                let is_replaced =
-                    map.latest_format_id(server).is_some_and(|id| id != share.format_id);
-                (is_replaced || !map.lists(server), map.silent.contains(&server))
-            };
-            if is_lost {
-                return Err(Failure::unreachable(server));
-            } else if is_silent {
-                _ = self.groups.tell(Change::Uncover { server }, until).await?;
+        silent_among(shares, newer.as_ref().unwrap_or(&self.sessions.settings()))
+    }
+
+    /// Tells the wardens that `silent` servers have a new pair. They cover a server again if its twin's is covered,
+    /// so there must be one moment at which none of the seal's servers is. A crash here leaves a parcel that nobody
+    /// has been promised.
+    async fn uncover(
+        &self,
+        member: &Member,
+        mut silent: BTreeSet<usize>,
+        shares: &BTreeMap<usize, Share>,
+        until: Instant,
+    ) -> Result<(), Failure> {
+        loop {
+            let mut told = BTreeSet::new();
+            while let Some(&server) = silent.difference(&told).next() {
+                let reply = self.groups.tell(Change::Uncover { server }, until).await?;
+                let map = reply.map_err(|_| Failure::unreachable(server))?;
+                told.insert(server);
+                // A silent server's own map is too old to name those that fell silent after it.
+                if !planted!("old-map-names-all-covered-servers") {
+                    silent.extend(silent_among(shares, &map)?);
+                }
+            }
+            if told.len() == 1 || planted!("servers-are-uncovered-in-turn") {
+                return Ok(());
+            }
+            let covered = self.groups.covered(member, until).await?;
+            match covered.into_iter().find(|at| shares.contains_key(at)) {
+                None => return Ok(()),
+                Some(at) if self.runtime.now() >= until => return Err(Failure::unreachable(at)),
+                Some(at) => _ = silent.insert(at),
             }
         }
-        Ok(())
     }
 
     /// Whether any two of these twins' servers share a rack, by the map that the first server has now.
@@ -359,10 +428,12 @@ impl Parcels {
         drafts.iter().for_each(|(lease, _, held)| self.refiller.take_back(*lease, held));
     }
 
-    /// Waits for a server that lends pages, as a parcel that has pages waits for its grab.
+    /// Waits for a server that lends pages, as a parcel that has pages waits for its grab. Once a server
+    /// has been `cramped`, it waits for no silent one.
     async fn await_lender(
         &self,
         twin: Option<LeaseId>,
+        cramped: &Cramped,
         until: Instant,
     ) -> Result<LeaseId, Failure> {
         let (cache, sessions) = (self.refiller.cache(), &self.sessions);
@@ -371,8 +442,19 @@ impl Parcels {
         loop {
             let is_apart =
                 |&at: &usize| twin.is_none_or(|it| sessions.settings().are_apart(at, it.server()));
-            let (servers, now) =
-                (Vec::from_iter(sessions.pool().filter(is_apart)), self.runtime.now());
+            let may_have_room = |at: &usize| {
+                cramped.is_empty()
+                    || !cramped.contains_key(at)
+                        && sessions.known.lends(ServerId::new(*at))
+                        && sessions.delay(*at) != Delay::Silent
+            };
+            let servers = Vec::from_iter(sessions.pool().filter(is_apart).filter(may_have_room));
+            let now = self.runtime.now();
+            if let Some(&why) = cramped.values().next()
+                && (servers.is_empty() || now >= until)
+            {
+                return Err(why.into());
+            }
             let lends = |&at: &ServerId| {
                 cache.is_valid(at, now) && sessions.conn(at.get()).is_some_and(is_active)
             };
@@ -386,8 +468,8 @@ impl Parcels {
                         servers.into_iter().collect(),
                     )));
                 }
-                // All our homes may be in one rack.
-                _ if twin.is_some() && !servers.is_empty() => {
+                // All our homes may be in one rack, or be cramped.
+                _ if (twin.is_some() || !cramped.is_empty()) && !servers.is_empty() => {
                     drop(sessions.known.want(servers[pick(servers.len())], Need::Seat));
                 }
                 _ => {}

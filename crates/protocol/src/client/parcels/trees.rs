@@ -2,7 +2,7 @@
 //!
 //! 1. READ every copy of the roots, even one that the wardens have replaced, and of the parts below them.
 //! 2. Mark the roots as abandoned, unless a parcel is one part with one copy. Nobody reads a marked root,
-//!    and a searcher finishes its free.
+//!    and a searcher finishes its free. A client has a seat on each root's server first.
 //! 3. Free the parts from the leaves up, so that a free which is cut off can be repeated.
 //!
 //! After each change, the servers are asked whether the wardens may have copied those parts meanwhile.
@@ -149,6 +149,9 @@ impl<'a, F: Freer> Felling<'a, F> {
     async fn mark(&self) -> Result<(), Failure> {
         let ((roots, premise), mut by_server) =
             (self.unmarked.take(), BTreeMap::<_, Vec<_>>::new());
+        if !planted!("root-is-marked-without-a-seat") {
+            self.take_seats(&roots).await?;
+        }
         for FoundPart { link, layout, body: (address, word), part, .. } in roots {
             // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
             let mark = |from| CasOp { step: "root.mark", address, from, to: Part::abandoned(from) };
@@ -165,6 +168,20 @@ impl<'a, F: Freer> Felling<'a, F> {
             self.freer.expect_unmoved(server, &premise).await
         });
         join_all(marks).await.into_iter().collect()
+    }
+
+    /// A searcher looks for marks only after its server's seats have changed, so a freer's death must change them.
+    async fn take_seats(&self, roots: &[FoundPart]) -> Result<(), Failure> {
+        let servers = BTreeMap::from_iter(roots.iter().map(|it| (it.link.server, it)));
+        let takes = servers.into_iter().map(async |(server, root)| {
+            let has_seat = async |conn: &Connection| Ok(conn.own.seat.get().is_some());
+            if self.freer.on_server(server.into(), has_seat).await? {
+                return Ok(());
+            }
+            // A free under another format frees nothing, and waits for a seat like any other.
+            self.freer.free_parts(vec![(!root.layout.format_id, root.link)]).await
+        });
+        join_all(takes).await.into_iter().collect()
     }
 
     async fn free_found(

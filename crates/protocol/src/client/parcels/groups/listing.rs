@@ -2,13 +2,17 @@
 //!
 //! A list reads each share's roots, and keeps those that lie where the wardens' forwardings say. A root that moved
 //! meanwhile could be missed at both places, so the list counts only if no server shows another index afterwards.
+//!
+//! A pair exists once its first root does, but the second stands in for that only when it is paired. So a list pairs
+//! the second root of each pair that it has found only by the first, and a later list can do without either server.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 
 use super::{Groups, Member};
@@ -16,15 +20,18 @@ use crate::base::timing::{RECONNECT, SILENT_AFTER};
 use crate::client::cache::Refusal;
 use crate::client::parcels::lookup::Lookup;
 use crate::client::parcels::remote::Sought;
+use crate::client::parcels::rootless::{Pairing, pair_all};
 use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
 use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
 use crate::council::within;
-use crate::layout::{Copies, Forwardings, GroupId, GroupState, Link, Slot, SlotState, Spot};
+use crate::layout::{
+    Copies, Forwardings, GroupId, GroupState, Link, Slot, SlotState, Spot, short_format,
+};
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
-use crate::map::{Command, Order, Reply, Request};
+use crate::map::{Command, Map, Order, Reply, Request};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Instant, ServerSet, planted};
 
@@ -73,7 +80,11 @@ impl Groups {
         }
 
         self.sessions.expect_no_dispute()?;
+        let began = self.now();
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
+        let patience = SILENT_AFTER + (self.now() - began);
+        let shares = record.shares.iter().map(|it| it.0);
+        let read = Vec::from_iter(shares.filter(|it| !skipped.contains(it.server)));
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
         let mut indexes =
             lookup.forwardings.values().map(|it| &it.index).filter(|it| !it.is_empty());
@@ -85,19 +96,68 @@ impl Groups {
             (record, _) = self.record(member, until).await?;
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
-        let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeSet::new());
+        let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeMap::new());
         for Roots { mut found, loss } in lists.into_iter().flatten() {
             while !found.is_empty() {
                 let some = found.split_off(found.len().saturating_sub(8 * READS_MAX));
-                let is_new =
-                    |it: &ListedParcel| it.reference.twin.is_none() || pairs.insert(it.reference);
-                all.parcels
-                    .extend(in_place(&lookup, member.id, some).await?.into_iter().filter(is_new));
+                for (parcel, born_on) in in_place(&lookup, member.id, some).await? {
+                    let (reference, mut is_new) = (parcel.reference, true);
+                    if let Some(twin) = reference.twin {
+                        let has_second = pairs.entry(reference).and_modify(|_| is_new = false);
+                        *has_second.or_insert(false) |= twin.link.server == born_on;
+                    }
+                    all.parcels.extend(is_new.then_some(parcel));
+                }
                 self.sessions.runtime.yield_now().await;
             }
             all.loss = all.loss.or(loss);
         }
+        let lone = pairs.into_iter().filter_map(|(it, has_second)| (!has_second).then_some(it));
+        if !planted!("listed-pair-stays-unpaired") {
+            self.pair_seconds(lone, &read, patience).await?;
+        }
         Ok(all)
+    }
+
+    /// Pairs the second roots of these parcels, where they lie in the shares that were `read`. If a server has fallen
+    /// silent or has been lost since, the list must begin again.
+    async fn pair_seconds(
+        &self,
+        parcels: impl Iterator<Item = ParcelRef>,
+        read: &[Share],
+        patience: Duration,
+    ) -> Result<(), Failure> {
+        let mut by_format = BTreeMap::<_, Vec<_>>::new();
+        for (it, Spot { link, format }) in parcels.filter_map(|it| Some((it, it.twin?))) {
+            let second = SlotRef { slot: link.slot, word: link.sealed() };
+            let pairing = Pairing { second, nonce: it.nonce, first_slot: it.root.link.slot };
+            by_format.entry((usize::from(link.server), format)).or_default().push(pairing);
+        }
+        let is_kept = |map: &Map, it: &Share| {
+            map.lists(it.server)
+                && map.latest_format_id(it.server).is_none_or(|id| id == it.format_id)
+        };
+        let pairs = read.iter().map(async |share| {
+            let Some(pairings) = by_format.get(&(share.server, short_format(share.format_id)))
+            else {
+                return true;
+            };
+            let pair = async |conn: &Rc<Connection>| {
+                if conn.layout.format_id != share.format_id {
+                    return Ok(false);
+                }
+                pair_all(conn, pairings).await?;
+                // This server's searcher frees an unpaired root once its map lacks the first.
+                conn.read_counters().await?;
+                let (newer, known) =
+                    (self.sessions.newer_map(conn).await?, self.sessions.settings());
+                Ok(read.iter().all(|it| is_kept(newer.as_ref().unwrap_or(&known), it)))
+            };
+            let patience = patience * pairings.len().div_ceil(READS_MAX) as u32;
+            let pairing = self.sessions.on_server(share.server, SILENCE_MAX, pair);
+            within(&*self.sessions.runtime, patience, Box::pin(pairing)).await == Some(Ok(true))
+        });
+        join_all(pairs).await.into_iter().all(|it| it).then_some(()).ok_or(Failure::MOVING)
     }
 
     /// Reads enough of a group's shares to have every root, and names the servers of the others.
@@ -157,6 +217,12 @@ impl Groups {
     pub async fn tell(&self, change: Change, until: Instant) -> Result<Reply, Failure> {
         let order = Order { nonce: 0, command: Command::Groups(change) };
         self.ask::<Reply>(&Request::Commit(order.into()), until).await
+    }
+
+    /// The silent servers on which the wardens now believe that the group has no pair's only copy.
+    pub async fn covered(&self, member: &Member, until: Instant) -> Result<Vec<usize>, Failure> {
+        let Records { groups, .. } = self.ask(&Request::Describe(Some(member.id)), until).await?;
+        Ok(groups.into_iter().flat_map(|it| it.covered).collect())
     }
 
     /// Whether every root in these shares has a twin in another.
@@ -230,12 +296,13 @@ async fn next_failure(lookup: &Lookup<'_, Sessions>, known: &mut ServerSet) {
     }
 }
 
-/// Leaves out the roots that a move has or may have replaced, and the moved parts that no index has.
+/// Leaves out the roots that a move has or may have replaced, and the moved parts that no index has. Each of the others
+/// comes with the server on which it was first sealed.
 async fn in_place(
     lookup: &Lookup<'_, Sessions>,
     group: GroupId,
     roots: Vec<(ListedParcel, u16, Option<Link>)>,
-) -> Result<Vec<ListedParcel>, Failure> {
+) -> Result<Vec<(ListedParcel, u16)>, Failure> {
     let mut copies = Vec::from_iter(roots.iter().map(|(parcel, forwarding, _)| {
         let both = Sought::roots(&parcel.reference);
         if both[0].name.forwarding == *forwarding { both[0] } else { both[both.len() - 1] }
@@ -262,7 +329,7 @@ async fn in_place(
         copy.is_moved_part.then_some(copy.link) == *moved_part && !is_doubted
             || planted!("list-shows-a-stray")
     });
-    Ok(kept.map(|((parcel, ..), _)| parcel).collect())
+    Ok(kept.map(|((parcel, born_on, _), _)| (parcel, born_on)).collect())
 }
 
 /// The parcels whose roots are in a share, or `None` unless that was live throughout.
