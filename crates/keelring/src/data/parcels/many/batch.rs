@@ -123,9 +123,9 @@ where
                 std::thread::sleep(LOOK);
             } else {
                 untried = untried.without(ready);
-                match self.attempt(channels, |first| ready.contains(first), silent).await {
-                    Err(fatal @ StoreError::Final(_)) => return Err(fatal),
-                    Ok(_) | Err(_) => {}
+                let outcome = self.attempt(channels, |first| ready.contains(first), silent).await;
+                if let Err(fatal @ StoreError::Final(_)) = outcome {
+                    return Err(fatal);
                 }
             }
             openings.retain(|&at, it| untried.contains(at) && it.look(clock::now()) < patience);
