@@ -12,7 +12,7 @@
 - A client that leaves very many groups is taken out of them in several decisions. So is one that is forgotten.
 - The places that a server has freed are taken off the record in several decisions. All servers share one allowance for each entry.
 
-**Our first version was too slow.** The leader stayed, but half of the groups were left 16 s after the kill. A profile showed that over a third of its time went into finding the earliest end among all groups, twice a second. It needs to know only whether any end is near, so that search now stops at the first.
+**Our first version was too slow.** The leader stayed, but half of the groups were left 16 s after the kill. A profile showed that over a third of its time went into finding the earliest end among all groups, twice a second. It needs to know only whether any end is near, so that search now stops at the first. In one run of that version, 41,395 of the 97,500 groups with parcels were left 14 s after the kill, of which leases and keep times take 8 s.
 
 **The cost.** Nothing changes for fewer than about a thousand groups. More of them end one slice after another, and so later than their keep times say. On four busy cores, which three wardens and eight nodes shared, a follower needed about 5 s of processor time for 130,000 groups, much of it in `malloc`. A group that is overdue can still be joined.
 
