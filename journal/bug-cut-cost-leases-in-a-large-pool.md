@@ -6,7 +6,7 @@
 
 **The cause.** A cut-off client knocks at every server. When the cut heals, each knock becomes a handshake in TLS, on the thread that must also renew and plead. The dial to a warden got one step in each round of those handshakes, and was given up after 3 s of wall time.
 
-**The fix.** All dials to servers pass through [one queue](one-queue-for-dials.md), which rests while the thread is late. The dial to a warden gets three waits of a second, however late each of them ends.
+**The fix.** All dials to servers pass through [one queue](one-queue-for-dials.md), which rests while the thread is late. The limit of 3 s on the dial to a warden is gone, since each step of that dial has a limit which leaves the client's own lateness out. No test fails for that alone.
 
 The same mistake was in three more places.
 
@@ -14,10 +14,16 @@ The same mistake was in three more places.
 - Every client that needed a restarted node opened a session with every server, unless the leader had stamped the node within 0.5 s. Those clients now draw lots, as the others already did. One more wins in each second until the node has caught up.
 - A close counted its own thread's lateness against a server.
 
-**The result.** RESULT
+**The result.** These are single runs on a machine with other load, with 400 servers and a cut of 19 s.
+
+| The code | Clients on one core | The packets are | Clients that lost pages | All grab and read again after |
+|---|---|---|---|---|
+| Before | 60 | rejected | 60 | over 10 s |
+| After | 100 | rejected | 0 | 6.2 s |
+| After | 100 | dropped | 0 | 4.0 s |
 
 **The cost.** [The queue's entry](one-queue-for-dials.md#what-it-costs) has it. Besides, a client that loses the draw to one that cannot reach the other servers waits a second for the next draw.
 
-**The tests.** The scenes `homes/wide-cut`, `homes/wide-cut-without-time` and `homes/restart-under-readers`, and the tests `a_dial_to_a_warden_ends_by_its_silence_and_not_by_our_lateness` and `a_close_does_not_blame_its_own_lateness_on_the_server`.
+**The tests.** The scenes `homes/wide-cut`, `homes/wide-cut-without-time` and `homes/restart-under-readers`, and the test `a_close_does_not_blame_its_own_lateness_on_the_server`.
 
-**What failed.** The first queue was too slow for a machine that has the time, and the scene `homes/thousand` caught that. A late attempt still shortens the pause before the next one, in `redial.rs`. The leases held without a change there.
+**What failed.** The first queue was too slow for a machine that has the time, and the scene `homes/thousand` caught that. A draft gave the dial to a warden three waits of a second. Those timers altered the simulator's runs, and one figure of the tuning tests rose from under 19.5 to 20.6 MB/s. A late attempt still shortens the pause before the next one, in `redial.rs`. The leases held without a change there.

@@ -8,7 +8,7 @@
 
 **The fix.** An attempt that fails names all of its servers that have no working session. None begins again after the deadline. Both rules are in [`batch.rs`](../crates/keelring/src/data/parcels/many/batch.rs).
 
-**The result.** The same call takes 1.4 to 1.7 s from Python. OVERSHOOT
+**The result.** The same call takes 1.4 to 1.7 s from Python. With 400 parcels it takes 1.0 s. We have not measured how much of the rest is the last attempt, and how much is the making of 60,000 errors.
 
 **The cost.** None that we know of.
 

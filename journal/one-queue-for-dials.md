@@ -24,7 +24,7 @@ A dial holds no place once it has begun. So paused servers cannot fill the queue
 
 ## What it costs
 
-On a machine without the time, a cut-off client takes longer than the 1 s of promises 4 and 5 to find a server on which it has no pages. A hundred clients on one core each dialled about 45 times a second while their packets were dropped, so one pass over 400 servers took about 9 s. The scene `homes/wide-cut` holds a client that has the time to that second.
+On a machine without the time, a cut-off client takes longer than the 1 s of promises 4 and 5 to find a server on which it has no pages. A hundred clients on one core each dialled 30 to 50 times a second during a cut, so by arithmetic one pass over 400 servers takes about 10 s. The scene `homes/wide-cut` holds a client that has the time to that second.
 
 ## What the queue does not bound
 

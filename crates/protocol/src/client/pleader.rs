@@ -30,9 +30,6 @@ const REDIAL_MAX: Duration = Duration::from_secs(1);
 /// How often a client that reads no map asks for the voters. A new voter's silence counts only a lease later.
 const INQUIRY_PERIOD: Duration = RENEWAL.saturating_mul(3);
 
-/// So many waits of [`PATIENCE`] are given to a warden's answer.
-const PATIENT_WAITS: u32 = 3;
-
 pub(crate) struct Pleader {
     client: u64,
     pool: Rc<KnownPool>,
@@ -106,7 +103,7 @@ impl Pleader {
     }
 
     async fn inquire(&self, address: String) {
-        let voters = patiently(&*self.runtime, self.dialer.voters(&address)).await;
+        let voters = within(&*self.runtime, 3 * PATIENCE, self.dialer.voters(&address)).await;
         self.named.borrow_mut().extend(voters.flatten().into_iter().flatten());
         self.listed.notify();
     }
@@ -124,7 +121,7 @@ impl Pleader {
             let hello = Hello { client: self.client, serial: self.serial.get() + 1 };
             self.serial.set(hello.serial);
             let (began, dialling) = (self.runtime.now(), self.dialer.dial(&address, hello));
-            if let Some(line) = patiently(&*self.runtime, dialling).await.flatten() {
+            if let Some(line) = dialling.await {
                 self.plea().iter().for_each(|plea| line.send(plea));
                 self.lines.borrow_mut().insert(address.clone(), Some(line.clone()));
                 line.broken().await;
@@ -135,7 +132,7 @@ impl Pleader {
             }
             let jitter = Duration::from_micros(self.runtime.random(pause.as_micros() as u64));
             let retry_at = began + (pause + jitter) / 2;
-            let has_lasted = self.runtime.now() > began + PATIENT_WAITS * PATIENCE;
+            let has_lasted = self.runtime.now() > began + 3 * PATIENCE;
             pause = if has_lasted { RECONNECT } else { REDIAL_MAX.min(2 * pause) };
             self.runtime.sleep_until(retry_at).await;
         }
@@ -169,78 +166,5 @@ impl Pleader {
         let held = self.held();
         let is_late = held.iter().any(|it| self.is_late(it.server));
         (is_late && !planted!("late-client-never-pleads")).then_some(Plea(held))
-    }
-}
-
-/// Waits for a warden. The time by which this thread is late does not count against that.
-async fn patiently<T>(runtime: &dyn Runtime, answer: impl Future<Output = T>) -> Option<T> {
-    if planted!("own-lateness-ends-a-plea-dial") {
-        return within(runtime, PATIENT_WAITS * PATIENCE, answer).await;
-    }
-    let mut answer = pin!(answer);
-    for _ in 0..PATIENT_WAITS {
-        if let Some(answer) = within(runtime, PATIENCE, &mut answer).await {
-            return Some(answer);
-        }
-    }
-    None
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::poll_fn;
-    use std::task::{Context, Poll, Waker};
-
-    use keelring_verbs::Pending;
-
-    use super::*;
-    use crate::{Event, Instant};
-
-    /// A clock that the test moves.
-    #[derive(Default)]
-    struct Clock(Cell<Instant>);
-
-    impl Runtime for Clock {
-        fn now(&self) -> Instant {
-            self.0.get()
-        }
-
-        fn sleep_until(&self, at: Instant) -> Pending<'_, ()> {
-            Box::pin(poll_fn(
-                move |_| if self.now() < at { Poll::Pending } else { Poll::Ready(()) },
-            ))
-        }
-
-        fn yield_now(&self) -> Pending<'_, ()> {
-            Box::pin(async {})
-        }
-
-        fn random(&self, _: u64) -> u64 {
-            0
-        }
-
-        fn phase(&self) -> u64 {
-            0
-        }
-
-        fn report(&self, _: Event) {}
-    }
-
-    /// Whether a dial gets through that needs so many further turns of a thread, which has one in each `gap`.
-    fn gets_through(turns: u32, gap: Duration) -> bool {
-        let clock = Clock::default();
-        let mut dial = pin!(patiently(&clock, clock.sleep_until(clock.now() + turns * gap)));
-        loop {
-            match dial.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(answer) => return answer.is_some(),
-                Poll::Pending => clock.0.update(|now| now + gap),
-            }
-        }
-    }
-
-    #[test]
-    fn a_dial_to_a_warden_ends_by_its_silence_and_not_by_our_lateness() {
-        assert!(gets_through(3, Duration::from_secs(2)));
-        assert!(!gets_through(31, Duration::from_millis(100)));
     }
 }

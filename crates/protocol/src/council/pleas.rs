@@ -45,7 +45,8 @@ pub trait PleaDialer {
         WardenList::default()
     }
 
-    /// Connects to the warden at `host:port`, and says hello. This may never end.
+    /// Connects to the warden at `host:port`, and says hello. This gives a silent warden up. Only the transport can
+    /// tell that from our own lateness, so the caller sets no limit.
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>>;
 
     /// Asks that warden for the voters' addresses, on another connection. This may never end.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use keelring_protocol::Runtime;
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
-use keelring_protocol::council::{Reach, Request, decode, encode};
+use keelring_protocol::council::{PATIENCE, Reach, Request, decode, encode, within};
 use keelring_verbs::{ConnectError, Pending};
 
 use crate::base::executor::{Signal, Time, ms};
@@ -103,7 +103,7 @@ impl PleaDialer for Dialer {
     }
 
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
-        Box::pin(async move {
+        let dialling = async move {
             if self.0.scenario.drops_pleas {
                 return std::future::pending().await;
             }
@@ -118,7 +118,8 @@ impl PleaDialer for Dialer {
             wire.push(Message::Hello);
             self.0.spawn(wire.clone().deliver());
             Some(Rc::new(Line(wire)) as _)
-        })
+        };
+        Box::pin(async move { within(&*self.1, 3 * PATIENCE, dialling).await.flatten() })
     }
 }
 
