@@ -367,3 +367,18 @@ def test_a_loss_swaps_no_rows_that_the_program_has_read(
         assert sorted(job.result(rig.PATIENCE_S).lot) == sorted(read.lot)
     else:
         assert isinstance(job.exception(rig.PATIENCE_S), LostError)
+
+
+def test_the_loss_of_a_lingering_manifest_repeats_no_input(client: Client) -> None:
+    parts = mix(seeded().map_partitions(read := Gate(), meta=META)).to_delayed()
+    distributed.wait(job := client.compute(dask.delayed(len)(parts)))
+    rig.await_copies(client, "barrier", 1)
+    client.cluster.scale(4)
+    client.wait_for_workers(4)
+    client.amm.stop()
+    client.replicate([job])
+    (barrier,) = rig.results(client, "barrier")
+    rig.remove(client, *(worker.address for worker in barrier.who_has))
+    story = client.cluster.scheduler.story(barrier.key)
+    assert [step.finish for step in story][-2:] == ["memory", "released"]
+    assert (job.result(), len(read.runs)) == (PARTS, PARTS)

@@ -1,5 +1,7 @@
 """The plug-in keeps scattered inputs for a restart. That must never give a job another's rows."""
 
+import asyncio
+
 import dask
 import dask.array as da
 import dask.dataframe as dd
@@ -187,3 +189,34 @@ def test_a_query_may_repeat_a_finished_shuffle_whose_inputs_are_gone(client: Cli
     results = {factor: query(factor) for factor in (2, 3)}
     for factor, result in results.items():
         np.testing.assert_array_equal(result.compute(), factor * whole)
+
+
+def test_a_broadcast_never_takes_a_kept_value_for_its_copy(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def remove_once_asked(worker: str, keys: list[str], stimulus_id: str) -> None:
+        """The order reaches the worker only after the request to fetch the new value."""
+
+        async def late(who_has: dict) -> object:
+            fetching = asyncio.ensure_future(gather(who_has=who_has))
+            await asyncio.sleep(0)
+            holder.stream_handlers["remove-replicas"](keys=keys, stimulus_id=stimulus_id)
+            await asyncio.sleep(0.3)  # The news of the removal also overtakes the reply.
+            return await fetching
+
+        scheduler.remove_replica(scheduler.tasks[key], scheduler.workers[worker])
+        (holder,) = (each for each in client.cluster.workers.values() if each.address == worker)
+        gather, holder.handlers["gather"] = holder.handlers["gather"], late
+
+    scheduler, first = client.cluster.scheduler, batch(client, gate := Gate(8))
+    client.amm.stop()
+    with gate.holding():
+        key, *_ = await_spent(client, "part-")
+        others = set(scheduler.workers) - {at.address for at in scheduler.tasks[key].who_has}
+        other = min(others or scheduler.workers)
+        with monkeypatch.context() as patches:
+            patches.setattr(scheduler, "request_remove_replicas", remove_once_asked)
+            new = client.scatter({key: 7}, workers=[other])
+        client.replicate([new[key]])
+        assert [each.data.get(key) for each in client.cluster.workers.values()] == [7] * 3
+    assert rig.ids(first) == rig.ALL

@@ -1,11 +1,16 @@
 """A worker ignores a scatter of a key that it has. That is wrong if only the plug-in keeps it."""
 
+import asyncio
+import time
 from collections.abc import Iterable
 from typing import Any
 
 from dask.sizeof import sizeof
 from dask.typing import Key
 from distributed import Worker
+
+# How long a worker that is to fetch a copy waits for the order to drop its old one.
+_REMOVAL_S = 2
 
 
 def accept_new_values(worker: Worker) -> None:
@@ -29,4 +34,12 @@ def accept_new_values(worker: Worker) -> None:
         """Dask does not await this call, so it cannot ask the scheduler."""
         return replace(data, data, **details)
 
-    worker.handlers["update_data"], worker.update_data = from_outside, from_a_task
+    async def gather(who_has: dict[Key, list[str]]) -> Any:
+        """A broadcast can overtake the order to drop the old value, which would pass for a copy."""
+        until = time.monotonic() + _REMOVAL_S
+        while held(who_has) and time.monotonic() < until:
+            await asyncio.sleep(0.01)
+        return await worker.gather(who_has)
+
+    worker.handlers.update(update_data=from_outside, gather=gather)
+    worker.update_data = from_a_task

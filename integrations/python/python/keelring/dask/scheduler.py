@@ -72,6 +72,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             keelring_lost=self._lost,
             keelring_use=self._use,
         )
+        self._remove_replicas = scheduler.remove_all_replicas
+        scheduler.remove_all_replicas = self._note_gone
         self._pool, self._groups = pool, Groups(pool)
         self._pooled: dict[str, _Pooled] = {}
         # How often each shuffle has lost a block. After that it avoids the pool.
@@ -212,6 +214,12 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             if newer >= _LINGERING_MAX or each.holders or now - each.needed_at > self._pool.linger
         )
         self._kept.release_spent()
+
+    def _note_gone(self, task: TaskState) -> None:
+        """Dask is about to compute a lost result again if it is wanted. Our wish must not count."""
+        self._remove_replicas(task)
+        if id_from_key(task.key) and (keeper := self.scheduler.clients.get(KEEPER)):
+            self.scheduler._client_releases_keys([task.key], keeper, {})
 
     async def _make_room(self, id: str, run_id: int) -> None:
         self._let_go(map(barrier_key, filter(self._lingers, self._pooled)))
