@@ -179,6 +179,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 
 | No. | Decision | Status |
 |---|---|---|
+| | [One queue for a client's dials](one-queue-for-dials.md) | stands |
 | 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
 | 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
 | 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
@@ -372,6 +373,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 
 | No. | Decision | Status |
 |---|---|---|
+| | [Looking for Dask's next mix of two runs by machine](dask-random-jobs.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | **gone**; see 320 |
 | 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands for DataFusion; Dask's part is **gone**; see 320 |
 | 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | replaced by 430 for SQL |
@@ -473,6 +475,49 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A JVM's second Spark context read a file with the first one's index](bug-spark-second-context-read-a-stale-index.md)
+- [A Spark task's wait for room renewed itself](bug-spark-wait-for-room-renewed-itself.md)
+- [A barrier stage ran in part, and hung](bug-spark-barrier-stage-ran-in-part.md)
+- [A few readers of a large pool choked themselves](bug-readers-choked-themselves.md)
+- [A format that was refused had already erased the pool](bug-refused-format-had-erased-the-server.md)
+- [A free during a drain never ended](bug-free-waited-for-an-emptied-server.md)
+- [A killed freer that had no seat leaked its parcel](bug-freer-without-a-seat.md)
+- [A parcel that was `Gone` came back](bug-gone-parcel-came-back.md)
+- [A read after a task's end passed for a damaged block](bug-spark-late-read-blamed-the-executor.md)
+- [A read of many parcels outlasted its timeout](bug-read-of-many-parcels-outlasted-its-timeout.md)
+- [A round of moves left no room for its own index](bug-round-used-up-its-index-room.md)
+- [A server counted as swept while an ended group had strays there](bug-sweep-passed-an-ended-group.md)
+- [A server's loss cancelled a Dask job whose input had been scattered and persisted](bug-dask-dropped-a-persisted-input.md)
+- [A short cut cost running clients their leases in a large pool](bug-cut-cost-leases-in-a-large-pool.md)
+- [A writer on a drained server reported its lost lease for ever](bug-writer-reported-a-loss-for-ever.md)
+- [After a reconnect, a submitted write landed in another process's pages](bug-late-write-after-a-reconnect.md)
+- [After a recover, repairs stopped and lists left out living pairs](bug-repairs-stopped-after-a-recover.md)
+- [After a server's loss, a Dask job swapped rows that the program had read](bug-dask-swapped-rows-that-were-read.md)
+- [After an early clean-up, Spark mixed two runs of a shuffle](bug-spark-clean-up-forgot-the-sums.md)
+- [Clients that had kept asking kept returned pages for seconds](bug-idle-clients-kept-returned-pages.md)
+- [Confirmed pairs hid on two covered servers](bug-pairs-hid-on-two-covered-servers.md)
+- [Copying the pool file made Dask call a sound shuffle lost](bug-dask-copy-of-the-pool-file-lost-a-shuffle.md)
+- [Dask took an unchanged masked array for other rows](bug-dask-refused-an-unchanged-masked-array.md)
+- [Dask took one run's digests for proof about another](bug-dask-trusted-another-runs-digests.md)
+- [Empty puts failed beside an empty server](bug-empty-put-stayed-with-a-full-table.md)
+- [Groups expired while an interrupted upgrade waited](bug-groups-expired-in-an-interrupted-upgrade.md)
+- [Intact groups became `PartlyLost` after an addition, or beside emptied servers](bug-intact-groups-became-partly-lost.md)
+- [Listed pairs vanished with one server](bug-listed-pair-had-one-root.md)
+- [Many groups that ended together never ended](bug-many-groups-never-ended.md)
+- [One Dask worker with an old key made every shuffle run twice](bug-dask-one-worker-restarted-every-shuffle.md)
+- [Spark kept outputs that had got a lost shuffle's rows from the cache](bug-spark-cache-readers-made-no-claim.md)
+- [Spark's outputs outlived the cached block that they were made from](bug-spark-outputs-outlived-their-cache.md)
+- [The advised format after a power cut reset the pool's lease and seats](bug-format-reset-the-lease.md)
+- [The lab left overloaded clients out of its share of misses](bug-lab-left-overloaded-clients-out.md)
+- [The loser of a speculative race failed a Spark query](bug-spark-loser-of-a-race-failed-a-query.md)
+- [The loss of a lingering manifest ran a finished Dask job's inputs again](bug-dask-lost-manifest-repeated-a-job.md)
+- [With no fault, a Dask job got the previous batch's rows](bug-dask-worker-ignored-a-new-scatter.md)
+- [With no fault, a second Dask query on scattered data was cancelled](bug-dask-second-query-was-cancelled.md)
+- [`except keelring.LostError` did not catch a Dask job's loss](bug-dask-wrapped-its-losses.md)
+- [`group end ""` ended a running job's group](bug-empty-name-ended-other-groups.md)
+- [`key add` on an outdated file admitted a retired key again](bug-key-add-on-an-outdated-file.md)
+- [`key for-jobs` overwrote another pool's file](bug-for-jobs-overwrote-another-pools-file.md)
+- [`status` said that no copy was lacking, and one rack's loss took pairs](bug-status-hid-pairs-in-one-rack.md)
 - [A blank stand-in shut the real region out](bug-stand-in-shut-the-region-out.md)
 - [A client that was out of files lost its pages to a node's pause](bug-out-of-files-at-a-node-pause.md)
 - [A copy that was taken after a crash was served](bug-copy-of-a-crash-was-served.md)
@@ -942,6 +987,7 @@ These are records of runs, and the throwaway programs that made some of them.
 
 | Log | What it records |
 |---|---|
+| [known-issues-seeds-and-counts.md](runs/known-issues-seeds-and-counts.md) | The seeds, counts and suspicions behind the README's known issues |
 | [changed-tests.md](runs/changed-tests.md) | Each fault test that was replaced, and its review by somebody else |
 | [flaky-tests.md](runs/flaky-tests.md) | Tests that failed now and then, their causes, and how often each check was repeated |
 | [footprint.md](runs/footprint.md) | A client's memory and idle cost, and a run of fifteen minutes |

@@ -1,13 +1,10 @@
 """Promise 6: a group's pages are back within 5 s of its end, up to about 100,000 parts. A pool can have 131,072 groups.
 
 Twenty clients make 130,000 groups with the shortest keep time, three quarters of which have one small parcel. All
-twenty are then killed. The groups do not end, and their pages do not come back. The wardens elect a new leader every
-few seconds from then on.
+twenty are then killed. The groups end in slices, so that the wardens keep their leader, and the last slices are late.
+On a busy machine, over half of the pages can still be in use after 16 s.
 
-Cause: one tick ends all groups that are due (crates/control/src/state/groups/expiry.rs), as one entry of the log with
-about seven rows for each group. The leader decides and encodes that on the thread that sends Raft's heartbeats
-(crates/control/src/leader/log.rs), which takes longer than the election timeout of 0.4 to 0.8 s
-(crates/warden/src/raft/mod.rs). It is deposed before the entry is committed, and the next leader does the same.
+Cause: each warden needs about 5 s of processor time to apply the ends of 130,000 groups.
 --control kills the clients a second apart.
 """
 
