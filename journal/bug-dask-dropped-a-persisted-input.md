@@ -11,3 +11,5 @@
 **The cost.** Such inputs take the workers' memory for that long. A new graph costs one more walk over the ancestors of its persisted inputs.
 
 **The tests.** `test_a_persisted_result_of_scattered_inputs_stays_for_a_restart`, and the case `dask_loses_a_job_whose_persisted_input_was_scattered`.
+
+**Two faults of that fix,** which an independent test of it found. A kept result passed for a new task of the same name, which gave old rows with no fault; [kept inputs now give way](bug-dask-worker-ignored-a-new-scatter.md). And a table that reached memory only after its shuffle had been submitted was not kept, while its scattered rows were let go. So the plug-in now looks again for what to keep before it lets anything go. `test_an_input_that_is_persisted_late_stays_for_a_restart` failed without that.

@@ -220,3 +220,20 @@ def test_a_broadcast_never_takes_a_kept_value_for_its_copy(
         client.replicate([new[key]])
         assert [each.data.get(key) for each in client.cluster.workers.values()] == [7] * 3
     assert rig.ids(first) == rig.ALL
+
+
+def test_an_input_that_is_persisted_late_stays_for_a_restart(
+    client: Client, pool: LocalPool
+) -> None:
+    parts = client.scatter([rig.draw(at) for at in range(PARTS)])
+    table = dd.from_delayed(parts, meta=META).map_partitions(slow := Gate(0), meta=META).persist()
+    job = client.compute(mix(table.map_partitions(gate := Gate(8), meta=META), "id"))
+    with slow.holding():
+        eventually(lambda: job.key in client.cluster.scheduler.tasks)
+        release(client, *parts)
+    with gate.holding():
+        eventually(lambda: not rig.results(client, "DataFrame-"))
+        release(client, *client.futures_of(table))
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)

@@ -56,7 +56,10 @@ class KeptInputs:
         if self._keys:
             needed = {task.key for task in lineage.behind_shuffles(self._scheduler)}
             needed.update(self._arriving)
-            let_go(self._scheduler, self._keys - needed)
+            if spent := self._keys - needed:
+                # A result that has been persisted meanwhile may have taken their place.
+                self.keep_behind(lineage.open_barriers(self._scheduler))
+                let_go(self._scheduler, spent)
             self._keys &= needed
 
     def _yield(self, keys: Collection[Key]) -> list[Key]:
