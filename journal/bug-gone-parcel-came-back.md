@@ -50,3 +50,5 @@ Our first scenes cut the freer's link for 2 s at its commit, and caught nothing.
 
 - **A list beside a half-marked pair.** A free marks one root, and the other's server falls silent. A list then lacks the pair, which can be read and listed again once that server is back, until its free is finished. The list cannot tell that from two marked roots, of which a read may have said `Gone`. To wait would stop every list of the group until the server is removed, and so stop a stream with two copies whose reader was freeing a chunk. A read gives `Busy` meanwhile.
 - **An open parcel that has lost a server** still gives the ranges on its other servers, although a new reader gets `Gone`.
+
+**A planted bug that the fix hid.** With `predecessor-denies-a-part`, a reader takes a living part for missing. It now asks the wardens before it says `Gone`, and that scene has none. So the scene now also fails if the reader gets as far as that question.

@@ -173,7 +173,8 @@ async fn follow_a_link_to_a_predecessor(pool: &[Rc<World>]) {
     resume(pool, earlier);
     let reader = start_reader(pool).await;
     restore_settings(&pool[0], &after);
-    if Manifest::load(&reader, parcel).await.err() == GONE {
+    // A reader that takes a part for missing asks the wardens, who are dead here. Living ones would confirm it.
+    if let GONE | Some(Failure::Wardens(_)) = Manifest::load(&reader, parcel).await.err() {
         pool[2].fail("parcel_gone", "a removed node speaks for its successor's part".into());
     }
 }
