@@ -52,3 +52,6 @@ Our first scenes cut the freer's link for 2 s at its commit, and caught nothing.
 - **An open parcel that has lost a server** still gives the ranges on its other servers, although a new reader gets `Gone`.
 
 **A planted bug that the fix hid.** With `predecessor-denies-a-part`, a reader takes a living part for missing. It now asks the wardens before it says `Gone`, and that scene has none. So the scene now also fails if the reader gets as far as that question.
+The unit test for `unfinished-leaf-is-gone` lost its force in the same way, and now gives its parcel a living group.
+
+**What a test of the fix found.** Without a leader, a read of many parcels asked the wardens about each group in turn, and each question took half of the remaining time. Sixteen groups with lost parcels left none for the sound ones. The first unanswered question now stands for all. The lost parcels themselves give `Busy` until a leader is back, where they gave `Gone` at once before. That stays a known issue, with the case `lost_parcels_fail_a_batch_without_a_leader`.

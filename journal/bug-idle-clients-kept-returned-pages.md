@@ -38,3 +38,5 @@ After the fix, `batches_that_are_still_being_given_do_not_hide_a_dry_ring` gave 
 | With the fix, and without `LONG_SWEEP`, which the test guards | 25.2, 20.6, 19.8, 18.8, 20.9, 22.8, 25.3, 18.7 | 21.5 | 6 |
 
 So the fix costs nothing there, and the test could hardly tell the rule from its absence. It now judges the mean of sixteen seeds, with a limit of 20.2. The old code's mean is above the old limit, so that limit could not stay.
+
+The scene `leases/any-train` catches the planted bug `short-pauses-pass-for-distance` in 86 of 1,500 seeds. After these changes none of its 48 seeds did, so it now has 96.

@@ -52,7 +52,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
-scene!("leases/any-train", 0..48, run_any, reaches["channel_lapsed"]);
+scene!("leases/any-train", 0..96, run_any, reaches["channel_lapsed"]);
 // In five of these, a prompt renewal is followed by a short pause, and then by a long one.
 // In the last three, a pause comes between leaving the wait list and joining it again.
 scene!("leases/uneven-trains", 0..8, |seed, traced| {

@@ -169,6 +169,10 @@ impl Wardens for World {
             (self.wardens.borrow_mut(), Era { id: 7, number: 1, wardens: WardenList::default() });
         let reply = match decode(request).unwrap() {
             Request::Read => Some(encode(&Reply::Ok(state.map().clone()))),
+            // This only checks the operator's key.
+            Request::Import(piece) if piece.bytes.is_empty() => {
+                Some(encode(&Ok::<_, String>(Some(0_u64))))
+            }
             Request::Import(piece) => self
                 .count_a_change()
                 .then(|| {

@@ -27,6 +27,8 @@ pub(super) async fn explain<R: Remote>(
     remote.read_in_turn(first, (&spans.1, words.as_flattened_mut()), ServerSet::default()).await?;
 
     let (mut verdicts, mut failures) = (BTreeMap::new(), Vec::new());
+    // Wardens that have left one question open are not asked again, since the call's other parcels wait meanwhile.
+    let mut silence = None;
     for ((root, share), words) in roots.iter().zip(shares).zip(words.chunks(2)) {
         let ShareWord { group, state, .. } = ShareWord::from_word(u64::from_le_bytes(share));
         // Such a root is about to go, and the next attempt needs no warden.
@@ -34,12 +36,12 @@ pub(super) async fn explain<R: Remote>(
             failures.push(Failure::MOVING);
             continue;
         }
-        let verdict = match verdicts.get(&group) {
-            Some(&known) => known,
+        let verdict = match verdicts.get(&group).copied().or(silence) {
+            Some(known) => known,
             None => match remote.group_lives(group).await {
                 Ok(true) => ParcelError::Gone.into(),
                 Ok(false) => Failure::MOVING,
-                Err(why) => why,
+                Err(why) => *silence.insert(why),
             },
         };
         verdicts.insert(group, verdict);

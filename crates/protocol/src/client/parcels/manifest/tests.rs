@@ -6,7 +6,9 @@ use futures_util::FutureExt;
 
 use super::*;
 use crate::client::parcels::Reads;
-use crate::layout::{Geometry, Layout, OwnerTag, Part, Slot, SlotState, Spot, Stamp};
+use crate::layout::{
+    Copies, Geometry, GroupId, Layout, OwnerTag, Part, ShareWord, Slot, SlotState, Spot, Stamp,
+};
 
 const LEN: u64 = PAGE_SIZE as u64;
 
@@ -229,5 +231,10 @@ fn a_leaf_whose_slot_is_finished_after_its_roots_is_waited_for() {
     let state = SlotState::Filling(OwnerTag { seat: 1, generation: 1 });
     let (leaf, word) = (Link { server: 1, ..root }, Slot { state, stamp: Stamp::new(0) }.word());
     servers.store(leaf, layout().slot(leaf.slot), &word.to_le_bytes());
+    // A missing leaf of a group that has ended would be waited for too.
+    let share = ShareWord::from_word(0).opened(GroupId(1), Copies::One);
+    servers.store(root, layout().group_word(0), &share.word().to_le_bytes());
     assert_eq!(servers.load(root, 1).err(), Some(Failure::MOVING));
+    servers.store(leaf, layout().slot(leaf.slot), &[0; 8]);
+    assert_eq!(servers.load(root, 1).err(), Some(ParcelError::Gone.into()));
 }
