@@ -17,3 +17,5 @@
 **The cost.** After `--lost N` in a pool of format 11 or 12, a group from before the upgrade that no client joins stays until that server is formatted or removed. The leader commits two ticks a second while any group waits. A group that a client joins and leaves expires as usual, even during an unfinished upgrade.
 
 **The tests** are `no_keep_time_runs_until_an_upgrade_has_reached_every_server`, which includes a cold start and catches `keep-times-run-in-an-upgrade`, and `a_server_that_is_given_up_holds_no_keep_time_after_an_upgrade`.
+
+**What a test of the fix found.** If all wardens restarted before the second run, a group that was promised 40 s was empty after 20 s. After a cold start the leader joins every group until it has scanned all servers, and its leaving began the keep times. A leave now keeps a later beginning. The test is `a_member_that_comes_and_goes_cuts_no_grace_of_an_upgrade_short`.

@@ -37,6 +37,14 @@ After the fix, `batches_that_are_still_being_given_do_not_hide_a_dry_ring` gave 
 | With the fix | 20.7, 20.2, 18.0, 18.5, 19.5, 19.1, 20.2, 16.4 | 19.1 | 3 or 4 |
 | With the fix, and without `LONG_SWEEP`, which the test guards | 25.2, 20.6, 19.8, 18.8, 20.9, 22.8, 25.3, 18.7 | 21.5 | 6 |
 
-So the fix costs nothing there, and the test could hardly tell the rule from its absence. It now judges the mean of sixteen seeds, with a limit of 20.2. The old code's mean is above the old limit, so that limit could not stay.
+So the fix costs nothing there, and the test could hardly tell the rule from its absence. We first judged the mean of sixteen seeds, with a limit of 20.2.
+An independent check found that no better: seeds 17 to 32 gave 19.4 with the rule and 18.9 without it. The neighbouring test of `DEEP_LANE` passed without its number too, as it had before. That check also found a round trip at which both numbers show.
+
+| Round trip, mean of 16 seeds | As it is | Without `LONG_SWEEP` | Without `DEEP_LANE` |
+|---|---|---|---|
+| 10 ms | 19.15 | 20.94 | 17.54 |
+| **3 ms** | 15.28 | 16.00 | 17.92, of 8 seeds |
+
+The two tests now use 3 ms, with limits of 15.7 and 16.6. A single seed's standard deviation is 0.58 there.
 
 The scene `leases/any-train` catches the planted bug `short-pauses-pass-for-distance` in 86 of 1,500 seeds. After these changes none of its 48 seeds did, so it now has 96.

@@ -16,10 +16,10 @@ static DRY: LazyLock<Figures> = LazyLock::new(|| measure(crowd_at_a_dry_ring()))
 static DRY_AND_UNEVEN: LazyLock<Figures> =
     LazyLock::new(|| measure(Model { jitter: Duration::from_millis(2), ..crowd_at_a_dry_ring() }));
 
-/// The same with round trips of 10 ms, so that many batches are being given at any moment. Single seeds
-/// give 16 to 22 megabytes a second, so this is the mean of sixteen.
+/// The same with round trips of 3 ms, so that many batches are being given at any moment. Single seeds
+/// differ by as much as the numbers gain, so this is the mean of sixteen.
 static DRY_AND_FAR_MEGABYTES: LazyLock<f64> = LazyLock::new(|| {
-    let (round_trip, length) = (Duration::from_millis(10), Duration::from_secs(3));
+    let (round_trip, length) = (Duration::from_millis(3), Duration::from_secs(3));
     let far = |seed| measure(Model { seed, round_trip, length, ..crowd_at_a_dry_ring() });
     (1..=16).map(|seed| far(seed).bytes_per_s / 1e6).sum::<f64>() / 16.0
 });
@@ -189,12 +189,12 @@ fn few_of_a_crowd_sweep_a_dry_ring() {
 
 #[test]
 fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
-    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 20.2);
+    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 15.7);
 }
 
 #[test]
 fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
-    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 21.0);
+    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 16.6);
 }
 
 #[test]

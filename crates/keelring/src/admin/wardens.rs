@@ -1,7 +1,8 @@
 //! Looks at a pool's wardens.
 
-use keelring_protocol::council::Report;
 use keelring_protocol::council::pleas::PleadedSeat;
+use keelring_protocol::council::{Report, decode, encode};
+use keelring_protocol::map::{ImportPiece, ImportReply, Request};
 
 use super::blocking::on_event_loop;
 use crate::runtime::council::Wardens;
@@ -30,5 +31,7 @@ pub fn stale_keys(pool: &Pool) -> Result<std::collections::BTreeSet<std::net::Ip
 #[doc(hidden)]
 pub fn objection(pool: &Pool) -> Result<Option<String>> {
     pool.check()?;
-    on_event_loop(async || Wardens::new(pool).objection().await)
+    let check = encode(&Request::Import(ImportPiece::STRAY));
+    let answers = on_event_loop(async || Wardens::new(pool).call_each(&check).await)?;
+    Ok(answers.iter().find_map(|answer| decode::<ImportReply>(answer)?.err()))
 }

@@ -16,7 +16,6 @@ use super::{
     PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode, encode,
     stored_lists, within,
 };
-use crate::map::{self, ImportPiece, ImportReply};
 use crate::{Fault, Unusable};
 
 /// The pause between two attempts doubles from the first of these to the second.
@@ -145,11 +144,10 @@ impl Caller {
             .collect()
     }
 
-    /// Why some warden would refuse this caller's commands, if one would. That needs no leader, and changes nothing.
-    pub async fn objection(&self) -> Option<String> {
-        let check = encode(&map::Request::Import(ImportPiece::STRAY));
-        let answers = self.ask_each::<Vec<u8>>(&Request::Call(&check)).await;
-        answers.into_iter().find_map(|(_, answer)| decode::<ImportReply>(&answer?)?.err())
+    /// Sends a request for the leader to every warden, once. One that does not lead answers only to refuse it.
+    pub async fn call_each(&self, request: &[u8]) -> Vec<Vec<u8>> {
+        let answers = self.ask_each(&Request::Call(request)).await;
+        answers.into_iter().filter_map(|(_, answer)| answer).collect()
     }
 
     /// Each warden's address, and its answer unless it is silent.

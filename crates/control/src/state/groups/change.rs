@@ -110,7 +110,7 @@ impl Groups {
         self.clients.insert(id, client);
         for left in leaves {
             if self.set_member((id, left), false) {
-                self.living.update(left, |it| it.left = Left::Lately(self.now.serial));
+                self.note_a_leave(left);
             }
         }
         let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];

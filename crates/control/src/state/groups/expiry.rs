@@ -15,6 +15,9 @@ use keelring_protocol::planted;
 /// A client that has been absent for so long is forgotten, unless it is a member.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
+/// The clock lags by less than this.
+const CLOCK_LAG_MAX: Duration = Duration::from_secs(2);
+
 /// How many such members are remembered. One that is not says where it is a member, if it reaches the wardens.
 const LONG_ABSENT_MAX: usize = 1 << 14;
 
@@ -42,7 +45,7 @@ impl State {
         self.groups.now.serial += 1;
         for group in self.groups.left_by(attendance) {
             self.groups.set_member((attendance.client, group), false);
-            self.groups.living.update(group, |it| it.left = Left::Lately(self.groups.now.serial));
+            self.groups.note_a_leave(group);
         }
     }
 }
@@ -57,6 +60,19 @@ impl Group {
 const LEAVES_AT_ONCE: usize = State::ROWS_AT_ONCE / 2;
 
 impl Groups {
+    /// Has a group's keep time begin anew, unless an upgrade has put that off for longer. After a cold start, the
+    /// leader itself joins and leaves every group.
+    pub(super) fn note_a_leave(&mut self, id: GroupId) {
+        let (serial, soon) = (self.now.serial, self.now.clock + millis(CLOCK_LAG_MAX));
+        let is_put_off = |it: &Group| {
+            it.awaits_the_upgrade() || matches!(it.left, Left::At(start) if start > soon)
+        };
+        if !self.living.get(&id).is_some_and(is_put_off) || planted!("leave-ends-an-upgrades-grace")
+        {
+            self.living.update(id, |it| it.left = Left::Lately(serial));
+        }
+    }
+
     /// Whether an attendance leaves too many groups for one decision.
     pub fn leaves_many(&self, attendance: &Attendance) -> bool {
         self.left_by(attendance).len() == LEAVES_AT_ONCE && !planted!("client-leaves-all-at-once")

@@ -33,6 +33,13 @@ play!(
     & at verb a 1 0 crash 0s root.pair; a may seal; wait 9s; down 0 8s; b tidy"
 );
 
+// The same for a death at any verb of the seal.
+play!(
+    "seals/searcher-after-any-death",
+    "3 servers, steady: b join 1h; a join 1h; a pair 0,1; a pair 1,2; a grab-pair [0,1|0,2,1,0];
+    & at verb a [0|1] [#29] crash 0s seal root; a may seal; a crash; wait 9s; down 0 8s; b tidy"
+);
+
 // A sealer dies or sleeps before the pairing. What a list has shown then outlasts either server.
 scene!("seals/listed-before-the-pairing", 0..12, |seed, traced| {
     let text = "3 servers, steady: b join 1h; a join 1h; a pair 0,1; a grab-pair [0,1|0,2,1,0];

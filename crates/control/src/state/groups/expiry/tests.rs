@@ -140,3 +140,26 @@ fn a_server_that_is_given_up_holds_no_keep_time_after_an_upgrade() {
     let left = [SECOND, 29 * SECOND + KEEP, SECOND].map(|it| wardens.pass(it));
     assert_eq!(left, [3, 3, 0]);
 }
+
+#[test]
+fn a_member_that_comes_and_goes_cuts_no_grace_of_an_upgrade_short() {
+    for is_before_the_end in [true, false] {
+        let mut wardens = Wardens::after_an_import(3);
+        let attend = |wardens: &mut Wardens, ticket, groups| {
+            let attendance = attendance(ticket, Stay::Only(groups));
+            wardens.command(Command::Groups(Change::Attend { attendance, random: 0 }));
+        };
+        wardens.meet(0);
+        wardens.pass(3_600 * SECOND);
+        let all = Vec::from_iter(wardens.draft.groups.living.keys().copied());
+        attend(&mut wardens, 1, all);
+        if is_before_the_end {
+            attend(&mut wardens, 2, Vec::new());
+        }
+        wardens.meet(1);
+        wardens.pass(SECOND);
+        attend(&mut wardens, 3, Vec::new());
+        let left = [SECOND, 28 * SECOND + KEEP, SECOND].map(|it| wardens.pass(it));
+        assert_eq!(left, [3, 3, 0]);
+    }
+}
