@@ -45,6 +45,6 @@ An independent check found that no better: seeds 17 to 32 gave 19.4 with the rul
 | 10 ms | 19.15 | 20.94 | 17.54 |
 | **3 ms** | 15.28 | 16.00 | 17.92, of 8 seeds |
 
-The two tests now use 3 ms, with limits of 15.7 and 16.6. A single seed's standard deviation is 0.58 there.
+The two tests now use 3 ms, with limits of 15.65 and 16.5. A single seed's standard deviation is 0.58 there.
 
 The scene `leases/any-train` catches the planted bug `short-pauses-pass-for-distance` in 86 of 1,500 seeds. After these changes none of its 48 seeds did, so it now has 96.

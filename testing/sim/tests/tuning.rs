@@ -189,12 +189,12 @@ fn few_of_a_crowd_sweep_a_dry_ring() {
 
 #[test]
 fn batches_that_are_still_being_given_do_not_hide_a_dry_ring() {
-    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 15.7);
+    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 15.65);
 }
 
 #[test]
 fn heads_do_not_run_past_the_tails_of_a_dry_ring() {
-    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 16.6);
+    expect("the megabytes a second", *DRY_AND_FAR_MEGABYTES, 16.5);
 }
 
 #[test]
