@@ -31,7 +31,7 @@ private class CacheReaders(tasks: KeelringTasks, hasRead: (Set[Int], Option[Int]
 
   override def onStageSubmitted(event: SparkListenerStageSubmitted): Unit = {
     val stage = event.stageInfo
-    val caches = stage.rddInfos.filter(_.storageLevel.isValid).map(_.id).toSet
+    val caches = CacheResults.cachesOf(stage)
     if (caches.nonEmpty) {
       // The event lists the stage's own RDDs. Their parents include the RDDs that its shuffles were written from.
       val parents = stage.rddInfos.map(it => it.id -> it.parentIds).toMap

@@ -1,5 +1,7 @@
 package org.apache.spark.shuffle.keelring
 
+import java.util.Properties
+
 import scala.collection.mutable
 
 import org.apache.spark.Success
@@ -7,11 +9,13 @@ import org.apache.spark.scheduler._
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd
 
 /**
- * The results that tasks have made straight from cached RDDs, for as long as Spark may still combine them with other rows.
- * That is until their job ends. In a query, whose subqueries are jobs of their own, it is until the query ends.
- * A broadcast may outlive its query. What a program does with the result of an earlier job is not known here.
+ * The results that tasks have made from cached RDDs, also through shuffles, for as long as Spark may still combine them
+ * with other rows. That is until their job ends. In a query, whose subqueries are jobs of their own, it is until the
+ * query ends. A broadcast may outlive its query. What a program does with the result of an earlier job is not known here.
  */
 private class CacheResults extends SparkListener {
+  import CacheResults._
+
   private class Result(val job: Int, val query: Option[String], val isBroadcast: Boolean, val caches: Set[Int]) {
     /** The first of the tasks that have succeeded. */
     var first = Long.MaxValue
@@ -28,14 +32,16 @@ private class CacheResults extends SparkListener {
     broadcasts.get(cache).exists(_ < floor) || results.values.exists(it => it.caches(cache) && it.first < floor)
   }
 
+  /** Whether a task of this stage has made such a result. */
+  def hasBegun(stage: Int): Boolean = synchronized(results.get(stage).exists(_.first < Long.MaxValue))
+
   override def onJobStart(start: SparkListenerJobStart): Unit = synchronized {
-    def property(key: String) = Option(start.properties).flatMap(it => Option(it.getProperty(key)))
     for (stage <- start.stageInfos.sortBy(_.stageId).lastOption if stage.shuffleDepId.isEmpty) {
-      val isBroadcast = property("spark.job.tags").exists(_.contains("broadcast exchange"))
-      val (query, caches) = (property("spark.sql.execution.id"), stage.rddInfos.filter(_.storageLevel.isValid).map(_.id).toSet)
+      // The event also lists the stages whose outputs are there already.
+      val (query, caches) = (property(start.properties, "spark.sql.execution.id"), start.stageInfos.flatMap(cachesOf).toSet)
       // An adaptive query fills a cache by a job on that very RDD, and keeps none of its rows.
       val onlyFills = query.nonEmpty && stage.rddInfos.head.storageLevel.isValid
-      if (caches.nonEmpty && !onlyFills) results(stage.stageId) = new Result(start.jobId, query, isBroadcast, caches)
+      if (caches.nonEmpty && !onlyFills) results(stage.stageId) = new Result(start.jobId, query, isBroadcast(start.properties), caches)
     }
   }
 
@@ -56,4 +62,13 @@ private class CacheResults extends SparkListener {
   override def onUnpersistRDD(event: SparkListenerUnpersistRDD): Unit = synchronized(broadcasts -= event.rddId)
 
   private def remove(isOver: Result => Boolean): Unit = synchronized(results --= results.keys.filter(it => isOver(results(it))).toList)
+}
+
+private object CacheResults {
+  /** The cached RDDs among a stage's own. */
+  def cachesOf(stage: StageInfo): Set[Int] = stage.rddInfos.filter(_.storageLevel.isValid).map(_.id).toSet
+
+  def isBroadcast(job: Properties): Boolean = property(job, "spark.job.tags").exists(_.contains("broadcast exchange"))
+
+  private def property(job: Properties, key: String): Option[String] = Option(job).flatMap(it => Option(it.getProperty(key)))
 }

@@ -39,6 +39,13 @@ private object Driver {
 
   /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
   private val SecondOpinionMs = 1000L
+
+  /** The context that is making its plug-ins. Spark shows it only once it is complete. */
+  private def startingContext: SparkContext = {
+    val field = SparkContext.getClass.getDeclaredFields.find(_.getName.endsWith("contextBeingConstructed")).get
+    field.setAccessible(true)
+    field.get(SparkContext).asInstanceOf[Option[SparkContext]].get
+  }
 }
 
 /**
@@ -59,10 +66,10 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   /** The executors that have failed to read from a server which answers the driver. */
   private val cutOff = TrieMap.empty[String, Unit]
 
-  // The context is complete by the first shuffle.
-  private lazy val sc = SparkContext.getActive.get
-  private lazy val tasks = new KeelringTasks(sc)
-  private lazy val reruns = new Reruns(sc, tracker, tasks)
+  // The context is complete only by the first shuffle, but a query may make a broadcast before that. So these listen from now on.
+  private val sc = Driver.startingContext
+  private val tasks = new KeelringTasks(sc)
+  private val reruns = new Reruns(tracker, tasks)
   private lazy val placements = new Placements(sc)
   private lazy val collector = new Collector(sc, placements)
   @volatile private var hasShuffles = false
@@ -85,7 +92,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     super.initializeApplication()
   }
 
-  override def registerShuffle(shuffle: Int): Unit = { reruns; localFiles; collector; hasShuffles = true }
+  override def registerShuffle(shuffle: Int): Unit = { localFiles; collector; hasShuffles = true }
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
     val next = tasks.nextId

@@ -5,7 +5,7 @@ import java.util.BitSet
 import scala.collection.mutable
 import scala.concurrent.{ExecutionContext, Future}
 
-import org.apache.spark.{MapOutputTrackerMaster, SparkContext, SparkException}
+import org.apache.spark.{MapOutputTrackerMaster, SparkException}
 import org.apache.spark.scheduler.{KeelringTasks, WatchedTask}
 import org.apache.spark.util.ThreadUtils
 
@@ -39,7 +39,7 @@ private object Verdict {
  * A program may drop a shuffle and run it again, which is no fault. That begins a new record. Unless its sums are those of
  * the earlier record, its rows may not complete what that has left: a cached RDD, a later shuffle, or a running job's result.
  */
-private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
+private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   private implicit val sameThread: ExecutionContext = ThreadUtils.sameThread
 
   /** A task that has made a claim. */
@@ -67,7 +67,7 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
 
     /** Each reader, with the map tasks that it reads. */
     var claims = List.empty[(Reader, Range)]
-    var wasRead, isDropped = false
+    var wasRead, isDropped, isEmptied = false
 
     /** What the tasks have made that may have got its rows from the cache: a shuffle, or None for a result. */
     var madeFromCache = Set.empty[Option[Record]]
@@ -108,14 +108,17 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
   private val records = mutable.LongMap.empty[Record]
   private val running = mutable.LongMap.empty[Reader]
 
+  /** In `madeFromCache`, this stands for all records that have been emptied. */
+  private val emptied = new Record(-1)
+  empty(emptied)
+
   private val cacheReaders = new CacheReaders(tasks, (sources, target) => synchronized {
     for (record <- sources.map(recordOf); each <- record :: record.earlier.filter(_.caches.nonEmpty)) each.madeFromCache += target.map(recordOf)
   })
   private val outdated = new OutdatedOutputs(tracker, tasks, shuffle => synchronized(recordOf(shuffle).changedAt = tracker.getEpoch))
-  private val lostCaches = new LostCaches(sc, tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
+  private val lostCaches = new LostCaches(tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
   private val cacheResults = new CacheResults
   Seq(cacheReaders, cacheResults, outdated, lostCaches).foreach(tasks.listen)
-  lostCaches.noteEarlierBlocks()
 
   private def recordOf(shuffle: Int): Record = records.getOrElseUpdate(shuffle, new Record(shuffle))
 
@@ -161,7 +164,10 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
   /** Keeps a task from adding its rows to what an unlike, dropped run has left. */
   private def keepApart(old: Record, task: Long, watch: WatchedTask): Unit = {
     for (cache <- old.caches & cacheReaders.cachesOf(watch); blocks = tasks.areCached(cache)) {
-      if (!blocks.contains(true)) old.caches -= cache else if (blocks.contains(false)) throw Reruns.refusal
+      if (blocks.contains(true)) { if (blocks.contains(false)) throw Reruns.refusal }
+      // No block is left, but this stage's finished tasks may have read some.
+      else if (cacheResults.hasBegun(watch.stage)) throw Reruns.refusal
+      else old.caches -= cache
     }
     watch.shuffle.map(recordOf) match {
       case None => if (old.readers(_ => true).exists(_.stage == watch.stage)) throw Reruns.refusal
@@ -204,6 +210,7 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
   /** The readers of the shuffles that this one was made from still refer to its record. */
   private def empty(record: Record): Unit = {
     record.isDropped = true
+    record.isEmptied = true
     record.earlier = Nil
     record.forgetReaders()
     record.runs.clear()
@@ -212,6 +219,9 @@ private class Reruns(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: K
   /** Lets go of the tasks that have ended. A task may also outlive its shuffle, and so begin a new record of it. */
   def tidy(): Unit = synchronized {
     records.keys.map(_.toInt).filter(Dependencies.of(_).isEmpty).toList.foreach(forget)
+    for (record <- records.values; each <- record :: record.earlier) {
+      each.madeFromCache = each.madeFromCache.map(_.map(later => if (later.isEmptied) emptied else later))
+    }
     if (running.nonEmpty) afterEnds(())
   }
 

@@ -74,6 +74,16 @@ def broadcast_join(app: Application) -> RDD:
     return rows
 
 
+def joined_with_broadcast(app: Application, is_grouped: bool) -> RDD:
+    """The broadcast is made at once. It comes straight from the cache, or through a shuffle."""
+    token = "reflect('java.util.UUID', 'randomUUID') as token"
+    table = app.spark.range(0, len(ALL), 1, 2).selectExpr("id", token).cache()
+    other = table.groupBy("token").count() if is_grouped else table.select("token")
+    rows = table.join(other.hint("broadcast"), "token").rdd.map(lambda row: (row.id, row.id))
+    assert rows.count() == len(ALL)
+    return rows
+
+
 def refuse_half_a_result(app: Application) -> None:
     """The executor dies when a stage has the rows of a cache, and has yet to get those of its shuffle."""
 
@@ -100,8 +110,10 @@ def lost_caches() -> None:
     master = "local-cluster[1,2,1024]"
     with Pool(64, servers=1) as pool, sql_on(pool, master, KEEP_SHUFFLES) as app:
         pool.start()
-        # These blocks are older than the application's first shuffle.
+        # These blocks and this broadcast are older than the application's first shuffle.
         (early := tokens(app)).count()
+        first_join = joined_with_broadcast(app, is_grouped=False)
+        assert not app.shuffles()
         wait_until_used(app)
         app.may_lose_outputs = True
         far, beside, refilled, used, saved = (tokens(app) for _ in range(5))
@@ -114,6 +126,9 @@ def lost_caches() -> None:
         fail_to_read(app.sc.union([of_early, of_beside, of_refilled, of_far]))
         saved.count()
         of_broadcast = broadcast_join(app)
+        of_first_join = reshuffled(first_join)
+        of_aggregate = reshuffled(joined_with_broadcast(app, is_grouped=True))
+        fail_to_read(of_first_join.union(of_aggregate))
         app.sc.union([of_used, of_saved, of_fixed]).count()
         replace_executor(app)
 
@@ -135,6 +150,8 @@ def lost_caches() -> None:
         say("a block that comes back the same costs its map tasks, and one of each later stage")
         expect_refusal("a result has the lost block's rows", of_used.join(used, 2))
         expect_refusal("a broadcast has the lost block's rows", of_broadcast)
+        expect_refusal("a broadcast from before the first shuffle has them", of_first_join)
+        expect_refusal("a broadcast has got them through a shuffle", of_aggregate)
         refuse_half_a_result(app)
         say("other rows are refused once a result or a broadcast has the earlier ones")
 
