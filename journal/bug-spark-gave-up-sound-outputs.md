@@ -42,3 +42,4 @@ All of this is by reading.
 
 Each row of the first table has a case in `testing/known-issues/cases/spark`, which showed the bug on the jar before this fix.
 The first two now pass because nothing is repeated. So `scripts/spark check lost_caches` also has both kinds of broadcast with a repeat, and demands a refusal.
+On the earlier jar each of those gave 0 of 8,000 rows. Their first version passed there, because tables with the same plan shared one cache.

@@ -77,7 +77,8 @@ def broadcast_join(app: Application) -> RDD:
 def joined_with_broadcast(app: Application, is_grouped: bool) -> RDD:
     """The broadcast is made at once. It comes straight from the cache, or through a shuffle."""
     token = "reflect('java.util.UUID', 'randomUUID') as token"
-    table = app.spark.range(0, len(ALL), 1, 2).selectExpr("id", token).cache()
+    # Tables with the same plan would share one cache.
+    table = app.spark.range(0, len(ALL), 1, 2).selectExpr("id", token, str(is_grouped)).cache()
     other = table.groupBy("token").count() if is_grouped else table.select("token")
     rows = table.join(other.hint("broadcast"), "token").rdd.map(lambda row: (row.id, row.id))
     assert rows.count() == len(ALL)
