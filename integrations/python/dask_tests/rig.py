@@ -143,5 +143,22 @@ def mix(frame: dd.DataFrame, on: str = "lot", method: str = "p2p") -> dd.DataFra
     return frame.shuffle(on, shuffle_method=method, force=True)
 
 
+def mix_after(frame: dd.DataFrame, late: Gate) -> dd.DataFrame:
+    """A shuffle with one more input, which is empty and must pass the gate."""
+    nothing = dd.from_delayed([dask.delayed(late)(draw(0)[:0])], meta=META)
+    return mix(dd.concat([frame, nothing]), "id")
+
+
+def shared(frame: dd.DataFrame, gate: Gate) -> dd.DataFrame:
+    """Every graph has the same keys for these partitions, since Dask cannot fuse them."""
+    return dd.from_delayed([*map(dask.delayed(gate), frame.to_delayed())], meta=META)
+
+
+def receipts(client: Client) -> list[TaskState]:
+    """The finished inputs of the shuffles that wait for one input more than `PARTS`."""
+    finished = results(client, "transfer")
+    return [it for it in finished if any(len(at.dependencies) > PARTS for at in it.dependents)]
+
+
 def ids(*futures: distributed.Future) -> list[int]:
     return sorted(pd.concat([future.result(PATIENCE_S) for future in futures]).id)

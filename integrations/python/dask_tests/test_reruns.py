@@ -11,8 +11,20 @@ import pandas as pd
 import pytest
 import rig
 from distributed import Client
-from distributed.scheduler import TaskState
-from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, seeded
+from rig import (
+    ALL,
+    META,
+    PARTS,
+    Gate,
+    cluster,
+    events,
+    eventually,
+    ids,
+    mix,
+    receipts,
+    seeded,
+    shared,
+)
 
 from keelring import LocalPool, LostError, PoolFullError
 from keelring.dask.groups import Groups
@@ -141,11 +153,6 @@ def test_a_shuffle_that_is_submitted_again_leaves_its_first_graph_alone(pool: Lo
         assert (ids(*writes), ids(again), len(write.runs)) == (ALL, ALL, PARTS)
 
 
-def shared(frame: dd.DataFrame, gate: Gate) -> dd.DataFrame:
-    """Every graph has the same keys for these partitions, since Dask cannot fuse them."""
-    return dd.from_delayed([*map(dask.delayed(gate), frame.to_delayed())], meta=META)
-
-
 def test_another_jobs_reads_repeat_no_write_before_a_shuffle(client: Client) -> None:
     source = shared(rig.drawn(), read := Gate(PARTS))
     job = client.compute(mix(source.map_partitions(write := Gate(8), meta=META)))
@@ -203,8 +210,7 @@ def test_a_loss_never_trusts_a_shuffle_for_the_digests_of_another_run(
     monkeypatch.setattr(Groups, "open", absent_once)
     table, late = shared(rig.drawn(), Gate()), Gate(0)
     low = mix(table[table.lot < 0.5]).map_partitions(Gate(), meta=META)
-    nothing = dd.from_delayed([dask.delayed(late)(rig.draw(0)[:0])], meta=META)
-    halves = client.compute([mix(dd.concat([low, nothing]), "id"), table[table.lot >= 0.5]])
+    halves = client.compute([rig.mix_after(low, late), table[table.lot >= 0.5]])
     with late.holding(1):
         distributed.wait(halves[1])
         eventually(lambda: not rig.results(client, "draw") and len(receipts(client)) == PARTS)
@@ -212,12 +218,6 @@ def test_a_loss_never_trusts_a_shuffle_for_the_digests_of_another_run(
     error = halves[0].exception(rig.PATIENCE_S)
     assert events(client)[0] == "absent" and "lost" in events(client)
     assert isinstance(error, LostError) if error else ids(*halves) == ALL
-
-
-def receipts(client: Client) -> list[TaskState]:
-    """The finished inputs of the shuffles that wait for one input more than `PARTS`."""
-    finished = rig.results(client, "transfer")
-    return [it for it in finished if any(len(at.dependencies) > PARTS for at in it.dependents)]
 
 
 def test_a_loss_starts_a_join_with_its_own_random_source_afresh(
@@ -382,3 +382,26 @@ def test_the_loss_of_a_lingering_manifest_repeats_no_input(client: Client) -> No
     story = client.cluster.scheduler.story(barrier.key)
     assert [step.finish for step in story][-2:] == ["memory", "released"]
     assert (job.result(), len(read.runs)) == (PARTS, PARTS)
+
+
+def test_a_loss_never_trusts_a_shuffle_that_another_query_has_run_again(
+    client: Client, pool: LocalPool
+) -> None:
+    def own(frame: dd.DataFrame) -> dd.DataFrame:
+        """Dask fuses this step with the one before, so the queries share no more than they must."""
+        return frame.map_partitions(Gate(), meta=META)
+
+    table, late, unread = rig.drawn(read := Gate()), Gate(0), Gate(0)
+    low, high = mix(table[table.lot < 0.5]), table[table.lot >= 0.5]
+    parts = client.futures_of(dd.concat([rig.mix_after(own(low), late), high]).persist())
+    with unread.holding(0):
+        with late.holding(1):
+            eventually(lambda: len(receipts(client)) == sum(it.done() for it in parts) == PARTS)
+            other = rig.mix_after(dd.concat([own(low), own(high)]), unread).persist()
+            eventually(lambda: len(receipts(client)) == 3 * PARTS)
+            assert len(read.runs) == 2 * PARTS
+            rig.wipe(pool)
+        errors = [error for each in parts if (error := each.exception(rig.PATIENCE_S))]
+        client.cancel(other)
+    assert "lost" in events(client) and all(isinstance(each, LostError) for each in errors)
+    assert errors or ids(*parts) == ALL

@@ -128,6 +128,13 @@ class History:
 
         return filter(is_gone, run.inputs)
 
+    def sent_with(self, runs: Iterable[Run]) -> set[Run]:
+        """All inputs of the P2P shuffles that these runs sent rows to. Those restart as a whole."""
+        takers = {task for run in runs for task in run.task.dependents}
+        barriers = (at for at in takers if (id := id_from_key(at.key)) and not self.has_digests(id))
+        inputs = (task for barrier in barriers for task in barrier.dependencies)
+        return {run for task in inputs if (run := self._last.get(task.key))}
+
     def heirs(self, runs: Iterable[Run], passes: Callable[[Run], bool] = bool) -> set[Run]:
         """The runs and all that came of them, by way of runs that `passes` accepts."""
         takers: dict[Run, list[Run]] = defaultdict(list)

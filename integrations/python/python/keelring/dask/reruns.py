@@ -6,8 +6,8 @@ came of those very runs. So they never touch a job that has read the same source
 1. A rerun for a shuffle that has finished before is checked at its barrier. If each input has its
    old digest, it is as if nothing had run again. If not, all that came of earlier runs is dropped,
    and where that cannot be done, the barrier fails.
-2. A rerun for a shuffle that has no digests yet cannot be checked. What other inputs of shuffles
-   have of the old run is dropped at once. They then run again too, under the first rule.
+2. A rerun that reaches a future past no such barrier cannot be checked. What other inputs of
+   shuffles have of the old run is dropped at once. They then run again too, under the first rule.
 """
 
 from collections.abc import Iterable
@@ -28,8 +28,9 @@ def take_back(scheduler: Scheduler, history: History, old: Iterable[Run]) -> set
         runs = lineage.reach(doubted, lambda run: (*run.replaced, *history.gone_inputs(run)))
         found = history.heirs(runs) - heirs
         heirs |= found
-        # These were replaced on the strength of digests that now go.
-        doubted = {run for run in found if not history.stands(run)}
+        # What is dropped runs again with no digest to check it, and so do its other inputs.
+        doubted = {run for run in found if not (history.stands(run) and history.is_checked(run))}
+        doubted |= history.sent_with(found)
     tasks = {run.task for run in heirs if history.stands(run)}
     if (
         any(run.escapes or run.is_shown for run in heirs)
@@ -51,7 +52,8 @@ def outdated(scheduler: Scheduler, history: History, replaced: Iterable[Run]) ->
         return not history.is_checked(run) and (not history.stands(run) or _may_drop(run.task))
 
     later = lineage.reach(lineage.open_barriers(scheduler), lambda task: task.dependents)
-    unchecked = lineage.reach(filter(_is_pending, later), unchecked_inputs)
+    wanted = filter(lineage.has_future, filter(_is_pending, later))
+    unchecked = lineage.reach(wanted, unchecked_inputs)
     doubted = (run for run in replaced if run.task in unchecked and not history.is_checked(run))
     old = lineage.reach(doubted, history.gone_inputs)
     tasks = {run.task for run in history.heirs(old, passes) if history.stands(run)}

@@ -57,6 +57,10 @@ def _has_refused(barrier: TaskState) -> bool:
     return barrier.state == "erred" and barrier.exception_blame is barrier
 
 
+def _has_lost_input(task: TaskState, state: str) -> bool:
+    return state == "processing" and any(each.state != "memory" for each in task.dependencies)
+
+
 class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     """Takes the place of Dask's own plug-in, which still runs a shuffle that gets no group."""
 
@@ -78,6 +82,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._pooled: dict[str, _Pooled] = {}
         # How often each shuffle has lost a block. After that it avoids the pool.
         self._losses: dict[str, int] = {}
+        # The P2P shuffles that may hold rows from an input's earlier run, and must restart.
+        self._spoilt: set[str] = set()
         self._history = History()
         self._kept = KeptInputs(scheduler, lambda task: self._history.note_overwritten(task))
         self._opening = asyncio.Lock()
@@ -93,6 +99,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def restart(self, scheduler: Scheduler) -> None:
         super().restart(scheduler)
         self._losses.clear()
+        self._spoilt.clear()
         self._history = History()
         self._close_groups()
 
@@ -182,6 +189,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         task = self.scheduler.tasks[key]
         self._history.note(task, finish)
         self._kept.note(task)
+        if finish == "released" and (start == "memory" or _has_lost_input(task, start)):
+            self._note_resent(task)
         is_sent_again = (start, finish) == ("processing", "released") and task.waiters
         if is_sent_again and id_from_key(key) in self._pooled:
             return  # Dask would end the run and keep its receipts. Our barrier can simply repeat.
@@ -196,6 +205,12 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 if not source.dependents and id_from_key(source.key) in self._pooled:
                     # No transition may begin inside another.
                     self.scheduler.loop.add_callback(self._let_go, [source.key])
+
+    def _note_resent(self, task: TaskState) -> None:
+        """P2P would keep the rows that this task has sent, and ignore those of its next run."""
+        for id in (id_from_key(each.key) for each in task.waiters or ()):
+            if id in self.active_shuffles and id not in self._pooled:
+                self._spoilt.add(id)
 
     # The end of a run. A finished shuffle lingers, so that a lost output can be read again.
 
@@ -238,6 +253,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def _clean_on_scheduler(self, id: str, stimulus_id: str) -> None:
         super()._clean_on_scheduler(id, stimulus_id)
+        self._spoilt.discard(id)
         if pooled := self._pooled.pop(id, None):
             self.scheduler.loop.add_callback(self._let_go, [barrier_key(id)])
             if pooled.group:
@@ -361,7 +377,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         for id in broken:
             self._start_again(id, stimulus_id)
         while True:
-            if lost := self._restartable():
+            if lost := [*self._spoilt, *self._restartable()]:
                 self._start_again(lost[0], stimulus_id)
             elif replaced := self._history.take_replaced():
                 self._drop(reruns.outdated(self.scheduler, self._history, replaced), stimulus_id)
