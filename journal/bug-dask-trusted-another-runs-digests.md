@@ -11,4 +11,4 @@
 **The cost.** None without a fault, beyond one pass over a barrier's inputs. After a fault, a job whose rows have changed now fails where it gave wrong rows.
 
 **The tests.** `test_a_loss_never_trusts_a_shuffle_for_the_digests_of_another_run`, and the case `dask_mixes_two_runs_after_an_unpooled_shuffle`.
-We also tried to stage the shared query, in three orders. The old code failed with `LostError` in each, so those variants proved nothing, and are not in the tree. An independent test of the fix then staged it: the other query must use both halves, and its own shuffle must be unread. The old code lost 1,480 rows there, and the fixed code gave `LostError`. The tree has no test of that case yet.
+We also tried to stage the shared query, in three orders. The old code failed with `LostError` in each, so those variants proved nothing, and are not in the tree. An independent test of the fix then staged it: the other query must use both halves, and its own shuffle must be unread. The old code lost 1,480 rows there, and the fixed code gave `LostError`. `test_a_loss_never_trusts_a_shuffle_that_another_query_has_run_again` is that case. It needs `persist`: `Client.compute` leaves the steps after the shuffle unfused, so the queries share those too, and the old code then refused.
