@@ -405,3 +405,17 @@ def test_a_loss_never_trusts_a_shuffle_that_another_query_has_run_again(
         client.cancel(other)
     assert "lost" in events(client) and all(isinstance(each, LostError) for each in errors)
     assert errors or ids(*parts) == ALL
+
+
+def test_a_death_may_replace_the_rows_of_a_released_table_as_dask_does(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("keelring.dask.scheduler.copy_result", lambda *_: None)
+    distributed.wait(table := rig.drawn().persist())
+    job = client.compute(rig.mix_after(table, late := Gate(0)))
+    with late.holding(1):
+        del table
+        eventually(lambda: len(receipts(client)) == PARTS and not rig.results(client, "draw"))
+        (holder,) = receipts(client)[0].who_has
+        rig.remove(client, holder.address)
+    assert ids(job) == ALL

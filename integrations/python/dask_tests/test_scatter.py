@@ -14,7 +14,7 @@ from dask.delayed import Delayed
 from distributed import Client, Future
 from rig import META, PARTS, Gate, cluster, eventually, mix
 
-from keelring import LocalPool, LostError
+from keelring import LocalPool
 
 NAMES = [f"part-{at}" for at in range(PARTS)]
 
@@ -81,7 +81,8 @@ def test_a_scatter_replaces_a_value_that_only_a_shuffle_keeps(
         if is_lost:
             rig.wipe(pool)
     if is_lost:
-        assert isinstance(first.exception(rig.PATIENCE_S), LostError)
+        eventually(first.done)
+        assert first.cancelled()
     else:
         assert (rig.ids(first), set(first.result().lot)) == (rig.ALL, {0})
 
@@ -111,6 +112,28 @@ def await_spent(client: Client, name: str) -> list[str]:
     spent = [task.key for task in rig.results(client, name) if not task.waiters]
     assert len(spent) >= 8
     return spent
+
+
+def test_a_tasks_scatter_leaves_a_value_in_use_as_dask_does(pool: LocalPool) -> None:
+    def scatter() -> None:
+        distributed.get_client().scatter({"x": 2})
+
+    for pool_file in None, pool.pool_file:
+        with cluster(pool_file, n_workers=1) as client:
+            held = client.scatter({"x": 1})["x"]
+            client.submit(scatter).result(rig.PATIENCE_S)
+            assert held.result(rig.PATIENCE_S) == 1
+
+
+def test_no_earlier_task_takes_a_new_scatter_for_its_input(client: Client) -> None:
+    first = batch(client, gate := Gate(8))
+    tasks = client.cluster.scheduler.tasks
+    with gate.holding():
+        spent = await_spent(client, "part-")
+        assert all(tasks[key].dependents for key in spent)
+        new = client.scatter(dict.fromkeys(spent, 7))
+        assert not any(tasks[key].dependents for key in spent)
+    assert (rig.ids(first), client.gather(new)) == (rig.ALL, dict.fromkeys(spent, 7))
 
 
 def test_a_scatter_leaves_a_value_in_use_as_dask_does(pool: LocalPool) -> None:

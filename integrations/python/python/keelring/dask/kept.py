@@ -9,7 +9,7 @@ from typing import Any
 
 from dask.typing import Key
 from distributed import Scheduler
-from distributed.scheduler import TaskState
+from distributed.scheduler import TaskState, WorkerState
 
 from keelring.dask import lineage
 from keelring.dask.lineage import KEEPER
@@ -34,7 +34,7 @@ class KeptInputs:
         self._is_release_due = False
         # A scatter through the scheduler calls the method, and a direct one calls the handler.
         self._update_data, scheduler.update_data = scheduler.update_data, self._note_scatter
-        scheduler.handlers.update(update_data=self._note_scatter, keelring_yield=self._yield)
+        scheduler.handlers.update(update_data=self._note_direct, keelring_yield=self._yield)
         # This is Dask's first look at the tasks that it knows, when a new graph has come.
         self._find_lost = scheduler._find_lost_dependencies
         scheduler._find_lost_dependencies = self._make_way
@@ -71,15 +71,33 @@ class KeptInputs:
             self._arriving[task.key] = time.monotonic() + _SCATTER_S
         return [key for key in keys if key in self._arriving]
 
+    async def _note_direct(self, *, who_has: Mapping[Key, Collection[str]], **details: Any) -> None:
+        """A task's scatter has not asked which values yield, so its worker is told first."""
+        if known := [key for key in who_has if key in self._scheduler.tasks]:
+            message = {"op": "keelring_settle", "keys": known, "yielded": self._yield(known)}
+            workers = {worker for key in known for worker in who_has[key]}
+            await self._scheduler.broadcast(msg=message, workers=workers)
+        self._note_scatter(who_has=who_has, **details)
+
     def _note_scatter(self, *, who_has: Mapping[Key, Collection[str]], **details: Any) -> None:
-        """Removes the old values from the workers that the scatter did not reach."""
-        yielded, stimulus_id = self._yield(who_has), f"keelring-scatter-{time.time()}"
-        self._update_data(who_has=who_has, **details)
-        for key in yielded:
+        """Has Dask forget the old values, so that no earlier task takes a new one for its input.
+
+        Dask must see no copies then, or it would free the new values too.
+        """
+        scheduler, stimulus_id = self._scheduler, f"keelring-scatter-{time.time()}"
+        holders: dict[Key, set[WorkerState]] = {}
+        for key in self._yield(who_has):
             del self._arriving[key]
-            holders = {each.address for each in self._scheduler.tasks[key].who_has}
-            for worker in holders.difference(who_has[key]):
-                self._scheduler.request_remove_replicas(worker, [key], stimulus_id=stimulus_id)
+            if task := scheduler.tasks.get(key):
+                holders[key] = set(task.who_has or ())
+                scheduler.remove_all_replicas(task)
+        let_go(scheduler, holders)
+        self._keys -= holders.keys()
+        self._update_data(who_has=who_has, **details)
+        for key, workers in holders.items():
+            for worker in (each for each in workers if each.address not in who_has[key]):
+                scheduler.add_replica(scheduler.tasks[key], worker)
+                scheduler.request_remove_replicas(worker.address, [key], stimulus_id=stimulus_id)
 
     def _make_way(self, graph: Mapping[Key, Any], keys: set[Key]) -> Any:
         """Drops what Dask would no longer have, if the new graph would be built on it.

@@ -20,8 +20,13 @@ from keelring.dask import lineage
 from keelring.dask.history import History, Run
 
 
-def take_back(scheduler: Scheduler, history: History, old: Iterable[Run]) -> set[TaskState] | None:
-    """Rule 1: the results to drop, since some inputs gave other rows. None if it is too late."""
+def take_back(
+    scheduler: Scheduler, history: History, old: Iterable[Run], *, is_pools_fault: bool
+) -> set[TaskState] | None:
+    """Rule 1: the results to drop, since some inputs gave other rows. None if it is too late.
+
+    After a worker's death, Dask itself replaces rows that the program may have read.
+    """
     heirs: set[Run] = set()
     doubted = set(old)
     while doubted:
@@ -33,7 +38,7 @@ def take_back(scheduler: Scheduler, history: History, old: Iterable[Run]) -> set
         doubted |= history.sent_with(found)
     tasks = {run.task for run in heirs if history.stands(run)}
     if (
-        any(run.escapes or run.is_shown for run in heirs)
+        any(run.escapes or (is_pools_fault and run.is_shown) for run in heirs)
         or not tasks <= lineage.behind_shuffles(scheduler)
         or any(_is_output(task) or not _may_drop(task) for task in tasks)
     ):

@@ -17,22 +17,28 @@ def accept_new_values(worker: Worker) -> None:
     def held(keys: Iterable[Key]) -> list[Key]:
         return [key for key in keys if key in worker.data]
 
-    def replace(keys: Iterable[Key], data: dict[Key, Any], **details: Any) -> Any:
+    def replace(keys: Iterable[Key], data: dict[Key, Any]) -> None:
         for key in held(keys):
             task, size = worker.state.tasks[key], sizeof(data[key])
             worker.data[key] = data[key]
             worker.state.nbytes += size - task.get_nbytes()
             task.nbytes = size
-        return type(worker).update_data(worker, data, **details)
 
     async def from_outside(data: dict[Key, Any], **details: Any) -> Any:
+        settle(data, ())
         if keys := held(data):
-            keys = await worker.scheduler.keelring_yield(keys=keys)
-        return replace(keys, data, **details)
+            replace(await worker.scheduler.keelring_yield(keys=keys), data)
+        return type(worker).update_data(worker, data, **details)
 
     def from_a_task(data: dict[Key, Any], **details: Any) -> Any:
-        """Dask does not await this call, so it cannot ask the scheduler."""
-        return replace(data, data, **details)
+        """Dask does not await this call, so the values wait until the scheduler settles them."""
+        settle([key for key in offered if key not in worker.data], ())
+        offered.update({key: data[key] for key in held(data)})
+        return type(worker).update_data(worker, data, **details)
+
+    def settle(keys: Iterable[Key], yielded: Iterable[Key]) -> None:
+        data = {key: offered.pop(key) for key in keys if key in offered}
+        replace(data.keys() & yielded, data)
 
     async def gather(who_has: dict[Key, list[str]]) -> Any:
         """A broadcast can overtake the order to drop the old value, which would pass for a copy."""
@@ -41,5 +47,6 @@ def accept_new_values(worker: Worker) -> None:
             await asyncio.sleep(0.01)
         return await worker.gather(who_has)
 
-    worker.handlers.update(update_data=from_outside, gather=gather)
+    offered: dict[Key, Any] = {}
+    worker.handlers.update(update_data=from_outside, gather=gather, keelring_settle=settle)
     worker.update_data = from_a_task

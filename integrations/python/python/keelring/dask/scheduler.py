@@ -351,7 +351,10 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             self._report("outdated", id, "a receipt is from an earlier run of its task")
             self._recover([id], stimulus_id)
         elif old := self._history.differing(id, {key: digest for key, _, digest in receipts}):
-            if (results := reruns.take_back(self.scheduler, self._history, old)) is None:
+            later = lineage.reach([self._barrier(id)], lambda task: task.dependents)
+            is_lost = any(id_from_key(task.key) in self._losses for task in later)
+            results = reruns.take_back(self.scheduler, self._history, old, is_pools_fault=is_lost)
+            if results is None:
                 return "mixed"
             self._drop(results, stimulus_id)
             self._recover([], stimulus_id)
