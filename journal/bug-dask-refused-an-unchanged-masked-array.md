@@ -11,3 +11,5 @@
 **The cost.** A masked chunk is copied and hashed once more. Other arrays are not affected.
 
 **The test.** `test_a_masked_array_goes_by_its_values_and_its_mask`, which failed before.
+
+**A further case,** which an independent test of the fix found. `np.ma.masked_all` leaves whatever was in memory under its mask, and those bytes were hashed. They now count as zeros, for one more copy of the chunk. `test_what_a_mask_hides_does_not_count` failed before.

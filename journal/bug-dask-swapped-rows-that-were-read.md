@@ -13,3 +13,5 @@
 **The cost.** A job now fails with `LostError` if its persisted input has no seed, was released, and must run again, even if the program never read it. It used to start afresh. The scheduler cannot tell, because a client may fetch straight from the workers.
 
 **The test.** `test_a_loss_swaps_no_rows_that_the_program_has_read`, which failed before with an unseeded source.
+
+**A fault of that fix,** which an independent test of it found. A worker's death can take a receipt that has no second copy yet. That input then ran again, and the job failed beside a healthy pool, in 12 of 17 runs. Plain Dask finishes there with the new rows. So a past future now counts only if this shuffle, or one after it, has lost blocks in the pool. The finder's six jobs then finished. `test_a_death_may_replace_the_rows_of_a_released_table_as_dask_does` failed without that.

@@ -8,11 +8,10 @@ Faults at random *times* had found nothing in an earlier test of about 240 jobs.
 |---|---|---|
 | Before [the fix of the unpooled shuffle](bug-dask-trusted-another-runs-digests.md) | 0 to 159 | Seeds 20 and 118 lost and repeated about 500 of 2,000 rows. They did so again in 4 of 8 further runs. |
 | After it | 0 to 307 | 306 held. Seeds 231 and 125 did not. |
+| After [the fix of seed 231](bug-dask-p2p-kept-an-inputs-first-rows.md) | 141 of 0 to 199, and 231 | All held, and seed 231 did so 24 times. It had failed in 2 of 12 runs just before. |
 
 ## Still open
 
-**Seed 231 gave wrong rows once:** 2,046 rows with 1,550 different ids, and no error. It has an unseeded source, shuffles that ran without the pool, a second query that shares a shuffle, and two losses. Three further runs failed with `LostError`, and three without the losses were right. We have not found the cause. One guess is that the second query makes the plug-in forget a finished shuffle's digests while the first job can still restart.
+**Seed 125 failed once** because the scheduler could not unpickle a graph, probably the second query's. It held in two further runs. The test's scheduler shares a process with its client, which may be why. CI's 16 jobs leave the second query out, so that they do not fail now and then. `SEEDS=125-125 scripts/dask tests -k random_job` puts it in.
 
-**Seed 125 failed once** because the scheduler could not unpickle a graph, probably the second query's. It held in two further runs. The test's scheduler shares a process with its client, which may be why.
-
-Both have a second query. CI's 16 jobs leave that out, so that they do not fail now and then. `SEEDS=231-231 scripts/dask tests -k random_job` puts it in.
+**The second query may share nothing.** In seed 231 it had no key in common with the job, since Dask fused the two graphs differently. So these jobs say little about shared shuffles, and `test_reruns.py` stages those by hand.

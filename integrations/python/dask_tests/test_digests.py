@@ -187,3 +187,10 @@ def test_a_masked_array_goes_by_its_values_and_its_mask(pool: LocalPool, change:
         else:
             assert isinstance(job.exception(rig.PATIENCE_S), LostError)
         assert "lost" in events(client)
+
+
+def test_what_a_mask_hides_does_not_count() -> None:
+    def digest(*values: float) -> bytes:
+        return digests.of_array(np.ma.array(values, mask=[False, True]))
+
+    assert digest(1, 2) == digest(1, 3) != digest(4, 2)

@@ -2,7 +2,7 @@
 
 A job splits, shuffles and joins a table by a column that is drawn at random, so any mix of two
 runs loses or repeats ids. `SEEDS=100-400` chooses other jobs, and also lets a second query share
-their shuffles. That is left out otherwise, for the reasons in journal/dask-random-jobs.md.
+their shuffles. That is left out otherwise, for the reason in journal/dask-random-jobs.md.
 """
 
 import os

@@ -56,8 +56,10 @@ def may_pickle_unlike(chunk: Any) -> bool:
 
 
 def of_array(chunk: np.ndarray) -> bytes:
+    """What a mask hides does not count, since it can be whatever was in memory before."""
     mask = np.ma.getmaskarray(chunk) if np.ma.isMaskedArray(chunk) else np.ma.nomask
-    return of_bytes(*_unpadded(np.asarray(chunk)), *_unpadded(np.asarray(mask)))
+    values = np.ma.filled(chunk, np.zeros((), chunk.dtype))
+    return of_bytes(*_unpadded(np.asarray(values)), *_unpadded(np.asarray(mask)))
 
 
 def _unpadded(values: np.ndarray) -> Iterator[bytes]:
