@@ -1,18 +1,64 @@
-"""A Dask cluster of one worker process, with the plug-in."""
+"""A Dask cluster of separate processes beside a `Pool`, and the tasks that several scripts share."""
 
-import logging
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
 
-import dask
 import distributed
-from _pool import Pool
+import numpy as np
+import pandas as pd
+from _pool import Pool, free_address
+
+PARTS, ROWS, META = 6, 1000, {"id": "int64", "lot": "float64"}
 
 
-def cluster(pool: Pool) -> distributed.Client:
-    dask.config.set({"distributed.scheduler.preload": ["keelring.dask"], "keelring.pool-file": pool.file})
-    return distributed.Client(
-        n_workers=1,
-        threads_per_worker=1,
-        host="127.0.0.1",
-        dashboard_address="127.0.0.1:0",
-        silence_logs=logging.CRITICAL,
-    )
+def draw(part: int) -> pd.DataFrame:
+    return pd.DataFrame({"id": np.arange(part * ROWS, (part + 1) * ROWS), "lot": np.random.default_rng().random(ROWS)})
+
+
+def late(part: int, folder: str) -> pd.DataFrame:
+    """An empty input, which keeps its shuffle open until the folder has the file `open`."""
+    while not Path(folder, "open").exists():
+        time.sleep(0.05)
+    return draw(part)[:0]
+
+
+def finished_inputs(dask_scheduler: distributed.Scheduler) -> int:
+    return sum("transfer" in str(key) and task.state == "memory" for key, task in dask_scheduler.tasks.items())
+
+
+def await_inputs(client: distributed.Client, count: int) -> None:
+    while client.run_on_scheduler(finished_inputs) != count:
+        time.sleep(0.2)
+
+
+def events(client: distributed.Client) -> list[str]:
+    return [event["action"] for _, event in client.get_events("keelring")]
+
+
+@contextlib.contextmanager
+def apart(pool: Pool, plugin: bool = True, workers: int = 2, threads: int = 2) -> Iterator[distributed.Client]:
+    """Starts a scheduler and its workers, whose processes are then in `pool.workers`."""
+    address = free_address("127.0.0.1")
+    env = os.environ | {"PYTHONPATH": str(Path(__file__).parent)}
+    if plugin:
+        env["DASK_DISTRIBUTED__SCHEDULER__PRELOAD"] = '["keelring.dask"]'
+        env |= {"DASK_KEELRING__POOL_FILE": str(pool.file), "DASK_KEELRING__TIMEOUT": "3s"}
+
+    def start(*words: object) -> subprocess.Popen:
+        local = "--no-dashboard", "--dashboard-address", "127.0.0.1:0", "--host", "127.0.0.1"
+        line = [sys.executable, "-m", "dask", *map(str, words), *local]
+        with open(pool.dir / "dask.log", "a") as log:
+            pool.children.append(subprocess.Popen(line, env=env, cwd=pool.dir, stdout=log, stderr=log))
+        return pool.children[-1]
+
+    start("scheduler", "--port", address.split(":")[1])
+    flags = "--no-nanny", "--nthreads", threads, "--local-directory", pool.dir
+    pool.workers = [start("worker", address, "--name", name, *flags) for name in range(workers)]
+    with distributed.Client(address, timeout=90) as client:
+        client.wait_for_workers(workers)
+        yield client

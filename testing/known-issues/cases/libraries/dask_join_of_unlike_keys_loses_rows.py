@@ -9,12 +9,12 @@ Control: both keys have one dtype.
 
 import dask.dataframe as dd
 import pandas as pd
-from _dask import cluster
+from _dask import apart
 from _pool import CONTROL, Pool, main
 
 
 def test() -> tuple[bool, str]:
-    with Pool(size="64MiB") as pool, cluster(pool):
+    with Pool(size="64MiB") as pool, apart(pool, workers=1):
         seconds = pd.DataFrame({"key": pd.date_range("2020", periods=4000, unit="s")})
         left, right = dd.from_pandas(seconds, 4), dd.from_pandas(seconds if CONTROL else seconds.astype("M8[ns]"), 4)
         found = len(left.merge(right, on="key").compute())

@@ -10,7 +10,7 @@ Control: the source has a seed.
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
-from _dask import cluster
+from _dask import apart
 from _pool import CONTROL, Pool, main
 
 
@@ -20,7 +20,7 @@ def draw(part: int, seed: int | None) -> pd.DataFrame:
 
 
 def test() -> tuple[bool, str]:
-    with Pool(size="64MiB") as pool, cluster(pool):
+    with Pool(size="64MiB") as pool, apart(pool, workers=1):
         table = dd.from_map(draw, range(4), args=[1 if CONTROL else None]).shuffle("key")
         ids = pd.concat([table.partitions[:2].compute(), table.partitions[2:].compute()]).id
     repeated, missing = len(ids) - ids.nunique(), 4000 - ids.nunique()
