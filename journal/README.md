@@ -476,7 +476,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
 - [A plain P2P shuffle kept an input's first rows](bug-dask-p2p-kept-an-inputs-first-rows.md)
-- [Spark gave up sound outputs, and missed some results that had their rows](bug-spark-gave-up-sound-outputs.md)
+- [Spark missed some results that had a lost cache's rows](bug-spark-gave-up-sound-outputs.md)
 - [A JVM's second Spark context read a file with the first one's index](bug-spark-second-context-read-a-stale-index.md)
 - [A Spark task's wait for room renewed itself](bug-spark-wait-for-room-renewed-itself.md)
 - [A barrier stage ran in part, and hung](bug-spark-barrier-stage-ran-in-part.md)

@@ -1,4 +1,4 @@
-# Spark gave up sound outputs, and missed some results that had their rows
+# Spark missed some results that had a lost cache's rows
 
 **Found by** an independent test of [the fix for lost caches](bug-spark-outputs-outlived-their-cache.md). That fix gave outputs up as soon as an executor had ended with cached blocks. The jar before it was right in the first six of these cases.
 
@@ -6,40 +6,47 @@
 |---|---|---|
 | A table was joined with its own broadcast, and none of 4,000 rows found its partner. | The driver listened only from the first shuffle, and an adaptive plan makes its broadcast earlier. | It listens from the context's start. Spark hides a context until it is complete, so the plug-in reads a private field. The search for earlier blocks is deleted. |
 | So it was with the table's own `GROUP BY`. Shares of a subquery's sum added up to 1.006. | `CacheResults` knew only the caches of a job's last stage. | It takes those of all the job's stages, also skipped ones. |
-| Four deaths in one stage aborted a deterministic job. | Each cost the stage one of its four attempts. | The outputs wait, as below. |
-| A query failed because an earlier one had broadcast the same table. | Its outputs were repeated for no need, and judged against that broadcast. | The same. |
-| One death failed every later query on a second cached table, which had a column with the time of loading. | The repeats had other times, and the second cache had the earlier ones. | The same. |
+| Four deaths in one stage aborted a deterministic job. | Each cost the stage one of its four attempts. | Open. See below. |
+| A query failed because an earlier one had broadcast the same table. | Its outputs were repeated for no need, and judged against that broadcast. | Open. |
+| One death failed every later query on a second cached table, which had a column with the time of loading. | The repeats had other times, and the second cache had the earlier ones. | Open. |
 | The driver had 83 records for one live shuffle. | `madeFromCache` kept the record of every later shuffle. | One empty record stands for all that are gone. |
 | After an early clean-up, one `collect` lacked about 2,000 of 8,000 ids. | A cache with no block left passed, although the stage's finished tasks had read it. | The reader is refused if its stage has made a result already. |
 
-## When the outputs are given up
+## Letting the outputs wait was built, and taken out
 
-They always go once a stage may compute the lost block again. Until then they stay in two cases:
+The three open rows come of giving sound outputs up. So a second version kept them in two cases, until a stage might compute the lost block again:
 
-- A cache that was made from them still has blocks. A repeat with other rows would only be refused.
-- Stages are running, and none of them has a cache, makes a broadcast, or has a single task, as a subquery's last stage does. The outputs then go when the next stage begins.
+- A cache that was made from them still had blocks.
+- Stages were running, and none of them had a cache, made a broadcast, or had a single task. The outputs then went when the next stage began.
+
+That cured all three. An independent test of it then found five faults in a quarter of an hour, each after one executor's death.
+
+| What showed | Cause |
+|---|---|
+| A query compared a table with its own subquery, and silently gave no row. | The subquery had two tasks, so it went on with the old outputs. |
+| A join of two cached tables gave 500 of 4,000 rows. | A third cache, of mere counts, had survived. It kept the outputs, and the second table was filled from them. |
+| A query with two shuffles was refused. | The wait ended when more had been made from the outputs. |
+| After one `collect` had outlived the death, each later action was refused. | The same. |
+| A deterministic job failed in its final barrier stage. | The outputs went after Spark had chosen that stage, and it never retries one. |
+
+We had foreseen the first two by reading, and had wrongly taken them for a fair price. Any rule for waiting must guess what a stage does with its rows, and Spark does not say.
 
 | Option | |
 |---|---|
-| Always keep them until the block is computed again | It is shorter, and its code is [kept](spark-lost-caches/LostCaches.scala). But a later job can fill a cache or a broadcast from the old outputs, and then meet the new block. Spark alone is right there. |
+| Wait in those two cases | It turns refusals into wrong rows, and fails likelier jobs than it saves. The code is [kept](spark-lost-caches/WaitingOutputs.scala). |
+| Always keep them until the block is computed again | A later job can fill a cache or a broadcast from the old outputs, and then meet the new block. The code is [kept](spark-lost-caches/LostCaches.scala). |
 | Give them up at once, and reset the stage's count of attempts | On paper. A task that always kills its executor would be tried for ever. |
-| **Keep them in those two cases** | Chosen. |
-
-## What it costs
-
-A death that nothing waits for walks the lineage twice on the driver, and looks for the caches of each shuffle that it affects. Outputs that have waited cost the next stage that reads them one attempt. We timed none of this.
+| **Give them up at once** | Chosen. Its faults are errors, and never wrong rows. |
 
 ## What is left
 
-All of this is by reading.
+Commit 80dc559a finishes all of these jobs.
 
-- A broadcast of a cached table counts until the table is unpersisted, since the driver cannot tell when it is garbage. That now includes a broadcast of an aggregate. So the fourth case still fails if the outputs are needed after they were given up.
-- Any new stage ends the second kind of wait, also one of another job. Four deaths in one stage can then still abort it.
-- The fifth case still fails if the second cache has lost all its blocks, or if it needs the outputs after the first table was used again.
-- Outputs that stay can go into a result or a cache that later meets the block's new rows. One example is a subquery whose last stage has several tasks and outlives the executor. Another is a second cache that is filled from a shuffle beside a surviving one.
+- The three open rows of the first table. A broadcast of a cached table, or of its aggregate, counts until the table is unpersisted, since the driver cannot tell when it is garbage.
+- The last row's fix also refuses a union whose other branch has made a result. It asks about the stage, and should ask about the tasks that read the cache.
 
 ## Tests
 
-Each row of the first table has a case in `testing/known-issues/cases/spark`, which showed the bug on the jar before this fix.
-The first two now pass because nothing is repeated. So `scripts/spark check lost_caches` also has both kinds of broadcast with a repeat, and demands a refusal.
+Each row of both tables has a case in `testing/known-issues/cases/spark`, and so has the union. The open ones are expected failures.
+`scripts/spark check lost_caches` also has both kinds of broadcast, and demands a refusal.
 On the earlier jar each of those gave 0 of 8,000 rows. Their first version passed there, because tables with the same plan shared one cache.

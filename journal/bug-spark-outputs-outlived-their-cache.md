@@ -22,7 +22,7 @@ So `CacheResults` notes the results that were made straight from a cache: those 
 | Compare the block's two runs | Spark shows a plug-in no cached rows. |
 | Give up all outputs of every later shuffle | On paper. An iterative job with a cached input would repeat all its iterations for one executor. |
 | Keep the outputs until a stage uses the cache again | Built first. It passed the scripts that had shown the bug, and repeated nothing when a job needed only the outputs. But until then the old outputs can fill another cache or a broadcast, which later meets the new block. We saw that by reading, and the check now has that case. The code is [kept](spark-lost-caches/LostCaches.scala). |
-| **Give the outputs up at the executor's end** | Chosen. It is also the shortest. It failed sound jobs, so [some outputs now wait](bug-spark-gave-up-sound-outputs.md). |
+| **Give the outputs up at the executor's end** | Chosen. It is also the shortest. It fails some sound jobs, but [letting outputs wait](bug-spark-gave-up-sound-outputs.md) was worse. |
 
 ## What it costs
 

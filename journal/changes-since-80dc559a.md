@@ -46,4 +46,4 @@
 - Fixed: [A server counted as swept while an ended group had strays there](bug-sweep-passed-an-ended-group.md)
 - Fixed: [A writer on a drained server reported its lost lease for ever](bug-writer-reported-a-loss-for-ever.md)
 - Fixed: [A plain P2P shuffle kept an input's first rows](bug-dask-p2p-kept-an-inputs-first-rows.md)
-- Fixed: [Spark gave up sound outputs, and missed some results that had their rows](bug-spark-gave-up-sound-outputs.md)
+- Fixed: [Spark missed some results that had a lost cache's rows](bug-spark-gave-up-sound-outputs.md)

@@ -170,7 +170,13 @@ SLOW = [
     ),
     Job("spark/lint", "scripts/spark lint", 60, ("build/spark",)),
     Job("spark", f'{SPARK} "$PART"', 150, ("build/spark", *RELEASE), 2, parts=f"{SPARK} --list"),
-    Job("spark/3.5", f"SPARK_VERSION=3.5.10 {SPARK} rows reruns caches lost_caches cleanups", 260, ("build/spark-3.5", *RELEASE), 2),
+    Job(
+        "spark/3.5",
+        f"SPARK_VERSION=3.5.10 {SPARK} rows reruns caches lost_caches cleanups",
+        260,
+        ("build/spark-3.5", *RELEASE),
+        2,
+    ),
     Job(
         "spark/3.5-digests",
         f"SPARK_VERSION=3.5.10 {SPARK} digests plans stragglers",

@@ -68,7 +68,7 @@ private object CacheResults {
   /** The cached RDDs among a stage's own. */
   def cachesOf(stage: StageInfo): Set[Int] = stage.rddInfos.filter(_.storageLevel.isValid).map(_.id).toSet
 
-  def isBroadcast(job: Properties): Boolean = property(job, "spark.job.tags").exists(_.contains("broadcast exchange"))
+  private def isBroadcast(job: Properties): Boolean = property(job, "spark.job.tags").exists(_.contains("broadcast exchange"))
 
   private def property(job: Properties, key: String): Option[String] = Option(job).flatMap(it => Option(it.getProperty(key)))
 }
