@@ -1100,6 +1100,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [after-format-12.md](runs/after-format-12.md) | A history check after the change to format 12, and what its fixes cost |
 | [strict-checks-and-fresh-seeds.md](runs/strict-checks-and-fresh-seeds.md) | 200,000 fresh seeds, and the checks that became strict again |
 | [cost-of-the-fixes.md](runs/cost-of-the-fixes.md) | Grabs and parcels of 5c3a7689, in turn with e47feb22 |
+| [cost-of-the-fixes-since-80dc559a.md](runs/cost-of-the-fixes-since-80dc559a.md) | Grabs and parcels of f50aaf87, in turn with 80dc559a |
 | [pleas-beside-94b4ce5a.md](runs/pleas-beside-94b4ce5a.md) | The peak of 5b7ee65b, with and without faults, in turn with 94b4ce5a |
 | [breaking-the-new-control-plane.md](runs/breaking-the-new-control-plane.md) | Faults against the wardens of 0cd88e5a, on real processes |
 | [breaking-sick-servers-and-tls.md](runs/breaking-sick-servers-and-tls.md) | Breaking sick servers, TLS and wide pools |
