@@ -14,7 +14,7 @@ impl Level {
     /// The lowest level of this release. Format 13 was the first to have levels.
     pub const OLDEST: Level = Level(13);
     /// The highest level of this release.
-    pub const NEWEST: Level = Level(13);
+    pub const NEWEST: Level = Level(14);
 
     /// Whether this release can speak, read and write this level.
     pub fn is_supported(self) -> bool {
