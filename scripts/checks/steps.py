@@ -70,6 +70,7 @@ BUILDS = [
 ]
 
 TIMED = (*TESTS, "build/tools")
+NO_SHORT_UNIT = r"^(sim|lab|outsider)\.|\.simulated$|^cli\.commands$|^keelring\.client$"
 
 QUICK = [
     Job("lint", "scripts/lint", 150),
@@ -82,7 +83,9 @@ QUICK = [
         TESTS,
         parts=r'ls "$TESTS" | grep -E "^sim\.|\.simulated$" | grep -vx sim.suites',
     ),
-    Job("unit", '"$TESTS/$PART"', 60, TIMED, 4, parts=r'ls "$TESTS" | grep -vE "^(sim|lab|outsider)\.|\.simulated$"'),
+    Job("unit", '"$TESTS/$PART"', 60, TIMED, 4, parts=f'ls "$TESTS" | grep -vE "{NO_SHORT_UNIT}"'),
+    Job("unit/cli.commands", '"$TESTS/cli.commands"', 700, TIMED, 4),
+    Job("unit/keelring.client", '"$TESTS/keelring.client"', 200, TIMED, 4),
     Job("unit/examples", "cargo test --quiet --profile ci --workspace --locked --doc", 60, TIMED, 4),
     Job("faults", '"$TESTS/$PART"', 300, TIMED, 4, parts=r'ls "$TESTS" | grep "^lab\."'),
     Job("outsider", '"$TESTS/$PART"', 100, TIMED, 4, parts=r'ls "$TESTS" | grep "^outsider\."'),

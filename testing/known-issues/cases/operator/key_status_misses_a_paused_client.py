@@ -7,6 +7,7 @@ The wardens must know it by its connection for pleas (journal/bug-retired-key-wa
 Control: the client does not sleep.
 """
 
+import re
 import shutil
 import signal
 import subprocess
@@ -27,6 +28,13 @@ while True:
 """
 
 
+def has_met_the_warden(pool: Pool, process: int) -> bool:
+    """The client connects to it in the background. Their handshake is over once the connection has fallen quiet."""
+    line = ["ss", "--tcp", "--processes", "--info", "--oneline", "dst", pool.warden_at[0]]
+    own = [it for it in subprocess.check_output(line, text=True).splitlines() if f"pid={process}," in it]
+    return any(int(quiet_ms) > 5000 for it in own for quiet_ms in re.findall(r"lastsnd:(\d+)", it))
+
+
 def test() -> tuple[bool, str]:
     pool = Pool(1, size="32MiB")
     retired = shutil.copy(pool.file, pool.dir / "retired.toml")
@@ -34,6 +42,7 @@ def test() -> tuple[bool, str]:
     line = [sys.executable, "-c", CLIENT, shutil.copy(pool.file, pool.dir / "both.toml")]
     pool.children.append(client := subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
     assert client.stdout.readline()
+    assert sleep_until(lambda: has_met_the_warden(pool, client.pid), 30), "the client never connected to the warden"
     if not CONTROL:
         client.send_signal(signal.SIGSTOP)
     pool.stop(pool.nodes[0]), pool.start_node(0)
