@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use keelring_protocol::Policy;
 
+use super::detours::Journeys;
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet::start_pool_warden;
@@ -23,6 +24,12 @@ scene!("turns/newcomer-beside-the-fed", 0..32, |seed, traced| {
 scene!("turns/large-grab-of-a-fed-client", 0..8, |seed, traced| run(
     seed, traced, 1, 1, large_grab
 ));
+scene!("turns/slow-caller-beside-the-fed", 0..8, |seed, traced| {
+    run(seed, traced, 1, 1, slow_caller)
+});
+scene!("turns/trickle-behind-dead-waiters", 0..8, |seed, traced| {
+    run(seed, traced, 1, 1, behind_dead_waiters)
+});
 scene!("homes/quiet-waiters", 0..4, |seed, traced| run(seed, traced, 8, 8, quiet_waiters));
 
 const PAGES: usize = 16_384;
@@ -110,6 +117,55 @@ async fn newcomer(pool: &[Rc<World>], holders: Vec<Holder>) {
         }
     })
     .await;
+}
+
+/// A newcomer that asks every 0.6 s has only two tries within that second, so a page must be there for its second.
+async fn slow_caller(pool: &[Rc<World>], holders: Vec<Holder>) {
+    let (world, Holder { client: rival, pages }) = (&pool[0], &holders[0]);
+    rival.give_back_anywhere(&pages[..200]);
+    let recycle = async || loop {
+        let pages = rival.grab_anywhere(1..=64, ms(5)).await.unwrap_or_default();
+        world.sleep(us(200) + world.rng.up_to(us(200))).await;
+        rival.give_back_anywhere(&pages);
+    };
+    let judge = async {
+        for _ in 0..2 {
+            let client = start(pool);
+            world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
+            if client.grab_anywhere(1..=1, ms(5)).await.is_err() {
+                world.sleep(ms(600)).await;
+                let answer = client.grab_anywhere(1..=1, ms(5)).await;
+                require(world, answer.is_ok(), format!("the second try gave {answer:?}"));
+            }
+        }
+    };
+    select(join_all([(); 4].map(|()| recycle())), pin!(judge)).await;
+}
+
+/// The ring has a batch for each of many dead waiters, and a trickle of further batches keeps the only asker fed.
+/// It must skip those waiters all the same.
+async fn behind_dead_waiters(pool: &[Rc<World>], mut holders: Vec<Holder>) {
+    const DEAD: usize = 30;
+    let (world, asker, journeys) = (&pool[0], start(pool), Journeys::default());
+    let (Holder { client, pages }, list) = (holders.remove(0), world.node.layout.wait_list());
+    world.sleep(ms(1_000) + world.rng.up_to(ms(500))).await;
+    world.node.set_word(list, world.node.word(list) + DEAD as u64);
+    let eat = async {
+        loop {
+            journeys.end(&asker.grab_anywhere(1..=4_096, ms(5)).await.unwrap_or_default());
+            world.sleep(ms(1)).await;
+        }
+    };
+    let trickle = async {
+        let (flood, rest) = pages.split_at((DEAD + 4) * 256);
+        for pages in [flood].into_iter().chain(rest.chunks(256)) {
+            journeys.begin(&client, pages);
+            world.sleep(ms(50)).await;
+            let late = journeys.older_than(world, ms(1_000));
+            require(world, late == 0, format!("{late} pages are left for dead waiters"));
+        }
+    };
+    select(pin!(trickle), pin!(eat)).await;
 }
 
 /// A client's trickle of own returns does not keep its large grab from the list, and so from the others' returns.

@@ -43,8 +43,12 @@ impl Planner {
                 let settled_at = stock.outbox_since + RENEWAL / 2;
                 due_at = due_at.min(settled_at.next_tick(RENEWAL / 2, phase));
             }
-            // Reuse takes the oldest returns, so a debt's own date never comes.
+            // Reuse takes the oldest returns, so a debt cannot be dated by the outbox.
             let is_owed = *owed > 0 && !crate::planted!("debt-is-never-due");
+            let is_awaited = is_owed && is_fed && dry_linger.is_some();
+            if is_awaited && !crate::planted!("first-debt-waits-for-the-tick") {
+                due_at = due_at.min(earliest);
+            }
             let is_ripe = due_at <= tick_at || stock.outbox >= window.batch;
             let joins_tick = is_tick && (is_owed || is_ripe && !is_flood);
             let is_due = stock.is_flushing || now >= due_at || joins_tick || stock.outbox >= enough;
