@@ -15,6 +15,7 @@ HAS_DEVICE = any("ACTIVE" in state.read_text() for state in Path("/sys/class/inf
 TESTS = ("build/tests",)
 RELEASE = ("build/release",)
 COMMAND_AND_LIBRARY = '"$TARGET/ci/keelring" "$TARGET/ci/deps/libkeelring_ffi.so"'
+NEXT = '"$TARGET"/next-level/target/debug/{keelring,libkeelring_ffi.so}'
 DATAFUSION = "--manifest-path=integrations/datafusion/Cargo.toml"
 RELEASED = 'KEELRING_BIN="$TARGET/release/keelring"'
 SPARK = f"{RELEASED} scripts/spark --no-build check"
@@ -59,7 +60,7 @@ BUILDS = [
         10,
         RELEASE,
     ),
-    Job("build/previous", "scripts/build-previous", 100),
+    Job("build/previous", "scripts/build-previous", 200),
     Job("build/rdma", "scripts/soft-roce --build; scripts/stand-in --no-build true", 250),
     Job("build/python", "rm -rf target/python/venv; scripts/python --install-only", 200),
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
@@ -122,8 +123,15 @@ SLOW = [
     *case_jobs("known-issues", is_extra=False),
     Job("history", f"{HISTORY} --forge --seconds 20 calm; {HISTORY} --seconds 20 faults", 130, CASES, 4),
     Job(
-        "rolling",
-        f'testing/rolling/run {COMMAND_AND_LIBRARY} "$TARGET"/next-level/target/debug/{{keelring,libkeelring_ffi.so}}',
+        "rolling/from-13",
+        f"testing/rolling/run target/previous/13/{{bin/keelring,prefix/lib/libkeelring.so}} {COMMAND_AND_LIBRARY}",
+        80,
+        (*TIMED, "build/previous"),
+        4,
+    ),
+    Job(
+        "rolling/next",
+        f"testing/rolling/run {COMMAND_AND_LIBRARY} {NEXT} --made-up",
         80,
         (*TIMED, "build/next-level"),
         4,

@@ -1,9 +1,9 @@
 #!/usr/bin/env -S python3 -B
 """Builds a made-up next release in target/next-level. It differs from this one in the wire, the log and the region.
 
-- On a connection of level 14, the node's verdict has one more word.
-- At level 14, the wardens' log has one more table.
-- Where level 14 is in use, each batch has a tag beside its count. This release takes such a batch for corrupt.
+- On a connection of level 15, the node's verdict has one more word.
+- At level 15, the wardens' log has one more table.
+- Where level 15 is in use, each batch has a tag beside its count. This release takes such a batch for corrupt.
 
 Two variables serve the test. KEELRING_UNCHECKED commits the level as if an old client had joined just after the
 check, and KEELRING_HASTY plants the bug that a region does not outlast old seats.
@@ -20,17 +20,17 @@ from checks import TARGET  # noqa: E402
 from checks.edits import check_out  # noqa: E402
 
 EDITS = [
-    ("verbs/src/level.rs", "NEWEST: Level = Level(13)", "NEWEST: Level = Level(14)"),
+    ("verbs/src/level.rs", "NEWEST: Level = Level(14)", "NEWEST: Level = Level(15)"),
     (
         "verbs/src/handshake/answering.rs",
         "    terms.say(stream, words",
-        "    if terms.level.0 >= 14 { terms.link.over(&mut *stream).write_all(&[14; 8]).await?; }\n"
+        "    if terms.level.0 >= 15 { terms.link.over(&mut *stream).write_all(&[15; 8]).await?; }\n"
         "    terms.say(stream, words",
     ),
     (
         "verbs/src/handshake/greeting.rs",
         "    let verdict: [u8; 80]",
-        "    if terms.level.0 >= 14 { assert_eq!(receive::<8>(&mut terms.link.over(&mut *stream)).await?, [14; 8]); }\n"
+        "    if terms.level.0 >= 15 { assert_eq!(receive::<8>(&mut terms.link.over(&mut *stream)).await?, [15; 8]); }\n"
         "    let verdict: [u8; 80]",
     ),
     ("control/src/state/mod.rs", "    has_guessed: Row<bool>,", "    has_guessed: Row<bool>, commands: Row<u64>,"),
@@ -38,13 +38,13 @@ EDITS = [
     (
         "control/src/state/mod.rs",
         "let outcome = self.obey(command);",
-        "let outcome = self.obey(command); if self.map.level().0 >= 14 { *self.commands += 1; }",
+        "let outcome = self.obey(command); if self.map.level().0 >= 15 { *self.commands += 1; }",
     ),
     (
         "protocol/src/lease/commit.rs",
         "layout.append_body(slot, word.stamp, ids, out)",
         "let start = out.len(); layout.append_body(slot, word.stamp, ids, out);"
-        "if conn.level_in_use().0 >= 14 { layout.tag_body(slot, word.stamp, &mut out[start..]) }",
+        "if conn.level_in_use().0 >= 15 { layout.tag_body(slot, word.stamp, &mut out[start..]) }",
     ),
     ("protocol/src/layout/body.rs", "let count = reader.u32()", "let count = reader.u32().map(|it| it & 0xffff)"),
     (
