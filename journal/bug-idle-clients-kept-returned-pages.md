@@ -25,7 +25,7 @@ A keeper holds its page against waiters while pages flow. It judges that by the 
 | A flow counts gives, and not takes. For two ticks after a keeper has passed its page on, a batch counts as one page. | | 3.9 s, in one seed | |
 | The same, and a page that was passed on is not fetched again until pages flow. | 0.8 and 1.5 s | 3.7 and 3.9 s | 3.5 and 3.6 s |
 
-They failed because the keepers' flows end at different times, so no fixed time of doubt covers them all. None is in the tree. A real fix needs evidence of a flow that a kept page cannot give, such as a count of pages in the ring, or a ration that is left for a named waiter. Both need a new level.
+They failed because the keepers' flows end at different times, so no fixed time of doubt covers them all. None is in the tree. A real fix needs evidence of a flow that a kept page cannot give, such as a count of pages in the ring, or a ration that is left for a named waiter. Both need a new level. The cheapest count that we can see is one word beside the wait list, to which a giver adds only the pages that its workers have returned, and only while somebody waits. It has not been tried.
 
 ## A test that passed only by its seed
 

@@ -1,7 +1,7 @@
 """Promise 4: beside one busy client, a caller gets a page within 1 s.
 
-Symptom: one busy client has a pool's last 200 pages. A newcomer that asks for one page every 0.6 s, with the default
-deadline, waits for 1.2 s. Each of five such newcomers must be served in time.
+One busy client has a pool's last 200 pages. A newcomer asks for one page every 0.6 s, with the default deadline.
+Each of five such newcomers must be served at its second try (journal/bug-first-debt-waited-for-a-tick.md).
 """
 
 import time

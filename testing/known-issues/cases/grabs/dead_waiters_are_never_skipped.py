@@ -1,8 +1,8 @@
 """Promise 4: a returned page can be grabbed within 1 s.
 
-Symptom: sixty clients are killed while they wait at an empty pool. The holder then returns 16,384 pages at once, and
+Sixty clients are killed while they wait at an empty pool. The holder then returns 16,384 pages at once, and
 256 more every 50 ms. One client asks all the time, and is often refused. It must get each page within 1.5 s of its
-confirmed return, which is the promised second and a half more.
+confirmed return, which is the promised second and a half more (journal/bug-fed-client-never-skipped-dead-waiters.md).
 """
 
 import threading
