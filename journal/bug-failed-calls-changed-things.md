@@ -9,4 +9,4 @@
 | C calls on a stream succeeded in a forked child. | Only the calls that take a lock looked for a fork. | All but the closes do. | `on_a_stream`, in `crates/ffi/tests/fork.rs` |
 | A C++ program was never told of its lost lease. | `~Page` discarded the status that was the one notice. | Destructors call `keelring_drop`, which leaves the notice. | `a_drop_returns_its_page_and_leaves_the_notice_of_a_lost_lease` |
 
-**Still open.** Python can raise `KeyboardInterrupt` just after a `write` has succeeded, so a program must ask `tell`. A stream's read can give the notice of a lost lease although none of its bytes is lost.
+**Still open.** A stream's read can give the notice of a lost lease although none of its bytes is lost.

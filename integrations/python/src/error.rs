@@ -13,6 +13,7 @@ import_exception!(keelring.errors, CorruptError);
 import_exception!(keelring.errors, EvictedError);
 import_exception!(keelring.errors, ForkedError);
 import_exception!(keelring.errors, GroupEndedError);
+import_exception!(keelring.errors, InDoubtError);
 import_exception!(keelring.errors, InvalidError);
 import_exception!(keelring.errors, LeaseLostError);
 import_exception!(keelring.errors, LimitError);
@@ -62,11 +63,13 @@ impl From<keelring_node::Error> for Failure {
 /// A seal uses its bytes up even if it fails, so its exception must not say to try again.
 pub fn of_seal(error: Error) -> Failure {
     match error {
-        Error::Busy(_) | Error::Invalid(Invalid::OneRack) if !error.is_full() => {
-            Failure(LostError::new_err(format!(
-                "the seal has not finished, and its bytes are used up; write them again ({error:#})"
-            )))
-        }
+        Error::Busy(_) if !error.is_full() => Failure(InDoubtError::new_err(format!(
+            "the seal has not finished, and its bytes are used up; \
+             unless the group lists the parcel, write them again ({error:#})"
+        ))),
+        Error::Invalid(Invalid::OneRack) => Failure(LostError::new_err(format!(
+            "the seal was refused, and its bytes are used up; write them again ({error:#})"
+        ))),
         _ => error.into(),
     }
 }

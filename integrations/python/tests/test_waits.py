@@ -222,12 +222,37 @@ def test_ctrl_c_at_the_end_of_a_read_keeps_the_position(job: SimpleNamespace, na
         assert first + reader.read() == DATA
 
 
-def test_ctrl_c_at_the_end_of_a_write_tells_of_its_success(job: SimpleNamespace) -> None:
-    for file in job.client.stream(), job.group.writer():
-        file._appender = SignalAtTheEnd(file._appender)
-        with pytest.raises(KeyboardInterrupt, match="has appended") as raised:
-            file.write(DATA)
-        assert vars(raised.value)["written"] == file.tell() == len(DATA)
+def interrupt_at_the_end(file: Any, data: Any, signals: type[SignalAtTheEnd]) -> None:
+    native, position = file._appender, file.tell()
+    file._appender = signals(native)
+    with pytest.raises(KeyboardInterrupt) as raised:
+        file.write(data)
+    file._appender = native
+    assert file.tell() == position
+    interrupted = raised.value
+    while isinstance(interrupted.__context__, KeyboardInterrupt):
+        interrupted = interrupted.__context__
+    assert vars(interrupted)["written"] == 0
+
+
+def test_a_write_that_ends_with_ctrl_c_can_be_repeated(job: SimpleNamespace) -> None:
+    stream, writer = job.client.stream(), job.group.writer()
+    for file in stream, writer:
+        interrupt_at_the_end(file, DATA, SignalAtTheEnd)
+        assert file.write(bytearray(DATA)) == file.tell() == len(DATA)
+        file.write(DATA)
+    assert stream.reader().read() == job.client.read_parcel(writer.seal()) == DATA * 2
+
+
+def test_only_the_repeat_may_follow_a_write_that_ends_with_ctrl_c(job: SimpleNamespace) -> None:
+    writer, buffer = job.group.writer(), bytearray(b"rows")
+    interrupt_at_the_end(writer, buffer, SignalAtTheEnd)
+    buffer[:] = b"more"
+    for call in lambda: writer.write(buffer), writer.seal:
+        with pytest.raises(keelring.InvalidError, match="repeat that write"):
+            call()
+    writer.write(b"rows")
+    assert job.client.read_parcel(writer.seal()) == b"rows"
 
 
 class TwoSignalsAtTheEnd(SignalAtTheEnd):
@@ -283,10 +308,9 @@ def test_an_interrupted_seek_keeps_the_position(
 @pytest.mark.usefixtures("two_handlers")
 def test_a_second_signal_does_not_hide_a_write(job: SimpleNamespace) -> None:
     for file in job.client.stream(), job.group.writer():
-        file._appender = TwoSignalsAtTheEnd(file._appender)
-        with pytest.raises(KeyboardInterrupt) as raised:
+        interrupt_at_the_end(file, DATA, TwoSignalsAtTheEnd)
+        with pytest.raises(keelring.InvalidError, match="interrupted write"):
             file.write(DATA)
-        assert vars(raised.value).get("written") == file.tell() == len(DATA)
 
 
 def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):
@@ -357,7 +381,7 @@ def test_each_parcel_call_takes_a_timeout(processes, job):
             with pytest.raises(keelring.InvalidError):
                 call(job, timeout=-1)
             began = time.monotonic()
-            with pytest.raises(keelring.LostError if name == "seal" else keelring.BusyError):
+            with pytest.raises(keelring.InDoubtError if name == "seal" else keelring.BusyError):
                 call(job, timeout=0.2)
             assert time.monotonic() - began < 2, name
     eventually(lambda: is_answering(job.client))

@@ -235,7 +235,7 @@ class Group:
     ) -> ParcelRef:
         """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up.
 
-        A seal that runs out of time has used them up too, and raises `LostError`.
+        A seal that runs out of time has used them up too, and raises `InDoubtError`.
         """
 
     def parcels(

@@ -57,6 +57,13 @@ class CorruptError(LostError):
     """The stored bytes fail their checksum."""
 
 
+class InDoubtError(BusyError, LostError):
+    """A seal has run out of time, and may have made its parcel. `Group.parcels` shows whether.
+
+    It is also a `LostError`, because the writer or the pages are used up either way.
+    """
+
+
 class UnusableError(KeelringError):
     """A server answers, but has another key, belongs to another pool, or is not formatted."""
 

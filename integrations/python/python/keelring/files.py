@@ -6,10 +6,11 @@ A signal's handler can raise as any Python function begins, and after any native
 
 from __future__ import annotations
 
+import hashlib
 import io
 from typing import TYPE_CHECKING, TypeVar
 
-from keelring.errors import ClosedError
+from keelring.errors import ClosedError, InvalidError
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
@@ -20,18 +21,24 @@ if TYPE_CHECKING:
 _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
 
-_APPENDED = "The write has appended its bytes. Do not repeat it."
+_UNREPEATED = (
+    "an interrupted write has left its bytes in this file; repeat that write, or start a new file"
+)
 
 
 class _Writer(io.BufferedIOBase):
     """A file that can only be appended to.
 
-    A call that fails has appended nothing. If a signal's handler raises when the bytes are in
-    already, the exception's `written` says how many they were.
+    A call that raises leaves the position where it was, so it can simply be repeated. A signal's
+    handler may raise when the bytes are in already, and they cannot be taken out. The repeat then
+    only moves the position. Until it comes, the file refuses other bytes.
     """
 
     def __init__(self, native: RawStream | RawParcelWriter) -> None:
         self._appender = native
+        # How many bytes the file has beyond its position, and their digest.
+        self._ahead = 0
+        self._digest = b""
 
     def writable(self) -> bool:
         return True
@@ -40,13 +47,19 @@ class _Writer(io.BufferedIOBase):
         """Appends all the bytes of a contiguous buffer, and returns how many there were."""
         moved = [0]
         try:
-            return self._appender.write(data, moved)
+            if not self._ahead:
+                return self._appender.write(data, moved)
+            if hashlib.sha256(data).digest() != self._digest:  # type: ignore[arg-type]
+                raise InvalidError(_UNREPEATED)
+            self._appender.tell()  # This raises if the file has been closed.
+            count, self._ahead = self._ahead, 0
+            return count
         except BaseException as error:
-            attributes = error.__dict__
-            attributes["written"] = moved[0]
+            error.__dict__["written"] = 0
             if moved[0]:
-                notes = {"__notes__": [], **attributes}["__notes__"]
-                attributes["__notes__"] = [*notes, _APPENDED]
+                # If a second signal leaves the digest empty, no write passes for the repeat.
+                self._ahead, self._digest = moved[0], b""
+                self._digest = hashlib.sha256(data).digest()  # type: ignore[arg-type]
             raise
 
     def writelines(self, lines: Iterable[_Buffer], /) -> None:
@@ -57,7 +70,7 @@ class _Writer(io.BufferedIOBase):
 
     def tell(self) -> int:
         """Returns how many bytes have been written."""
-        return self._appender.tell()
+        return self._appender.tell() - self._ahead
 
 
 class Stream(_Writer):
@@ -104,9 +117,11 @@ class ParcelWriter(_Writer):
     def seal(self, *, key: bytes = b"") -> ParcelRef:
         """Hands the bytes to the group, and closes this file.
 
-        Unless it raises `InvalidError`, a seal that fails has used the bytes up too. So one that
-        runs out of time raises `LostError`, and not `BusyError`.
+        Unless it raises `InvalidError`, a seal that fails has used the bytes up too. One that
+        runs out of time raises `InDoubtError`, since it may have made the parcel.
         """
+        if self._ahead:
+            raise InvalidError(_UNREPEATED)
         reference = self._native.seal(key)
         self.close()
         return reference

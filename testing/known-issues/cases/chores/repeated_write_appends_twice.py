@@ -1,9 +1,8 @@
 """Promise: "A file whose `read` or `write` raises has kept its position, so the call can be repeated" (docs/python.md).
 
-Symptom: a signal handler raises just as a stream's `write` succeeds. The program repeats the call, and the stream
-then has those bytes twice.
-
+Trigger: a signal handler raises just as a stream's `write` succeeds, and the program repeats the call.
 The handler raises only inside the package, so the program never repeats a call that has returned.
+See journal/bug-python-repeated-write.md.
 
 With --control the program skips as many bytes as the exception's `written` says.
 """

@@ -1,9 +1,7 @@
-"""Promise: `LostError` says that the data no longer exists (docs/python.md).
+"""Promise: a seal that runs out of time says that its parcel may exist, and does not report a plain loss (docs/python.md).
 
-Symptom: a node is paused while a writer seals. The seal raises `LostError`, and the group's list then has the parcel.
-A program that writes it again has it twice.
-
-The pause must fall into the seal's last step, so the script tries up to 30 times.
+Trigger: a node is paused while a writer seals. The pause must fall into the seal's last step, so the script tries
+several times. See journal/bug-python-seal-reported-a-loss.md.
 
 With --control each pause is shorter than the timeout.
 """
@@ -26,6 +24,7 @@ def test() -> tuple[bool, str]:
         time.sleep(0.05)
         node.send_signal(signal.SIGSTOP), time.sleep(1.5), node.send_signal(signal.SIGCONT)
 
+    key = b""
     for _ in range(4 if CONTROL else 30):
         (pauser := threading.Thread(target=pause)).start()
         try:
@@ -33,8 +32,10 @@ def test() -> tuple[bool, str]:
                 writer = group.writer()
                 writer.write(b"rows")
                 writer.seal(key=(key := next(keys)))
-        except keelring.BusyError:
-            pass
+        except keelring.BusyError as error:
+            pauser.join(), time.sleep(1)
+            if key in dict(group.parcels(timeout=10)) and isinstance(error, keelring.LostError):
+                return False, f"the parcel exists, and its seal raised {type(error).__name__}"
         except keelring.LostError as error:
             pauser.join(), time.sleep(1)
             if key in dict(group.parcels(timeout=10)):
