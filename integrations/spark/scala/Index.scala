@@ -46,6 +46,9 @@ private class Index(map: Long, partitions: Int) {
     }
   }
 
+  /** Whether a task should add no more than it must. */
+  def isFull: Boolean = count > ExtentsMax
+
   /** The partition and the length of each extent. */
   def extents: Iterator[(Int, Int)] = Iterator.range(0, count).map(at => (owners(at), lengths(at)))
 
@@ -86,6 +89,9 @@ private object Index {
   val BandPartitions = 128
   val EntryBytes = 20
   private val ExtentBytes = 12
+
+  /** An extent takes up to 32 bytes of a heap that Spark does not count. So a task on each core takes an eighth of it. */
+  private val ExtentsMax = (Runtime.getRuntime.maxMemory / Runtime.getRuntime.availableProcessors / 256).max(1L << 19).min(1L << 26)
 
   def bandCount(partitions: Int): Int = (partitions - 1) / BandPartitions + 1
 

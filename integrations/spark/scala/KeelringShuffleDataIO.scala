@@ -36,6 +36,14 @@ private object Driver {
   val Summed = "summed"
   val Reads = "reads"
   val Found = "found"
+  val HadoopSettings = "hadoop settings"
+
+  /** What the job's own reads and writes use. A program may change these at any time. */
+  def hadoopSettings(sc: SparkContext): Map[String, String] = {
+    val all = Map.newBuilder[String, String]
+    sc.hadoopConfiguration.forEach(entry => all += entry.getKey -> entry.getValue)
+    all.result()
+  }
 
   /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
   private val SecondOpinionMs = 1000L
@@ -55,7 +63,7 @@ private object Driver {
 private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents with Logging {
   private val env = SparkEnv.get
   private val tracker = env.mapOutputTracker.asInstanceOf[MapOutputTrackerMaster]
-  private val pool = new Pool(conf)
+  private val pool = new Pool(conf, () => Driver.hadoopSettings(sc))
 
   /**
    * For each dropped shuffle that is yet to be swept, the id of the first task after the drop.
@@ -67,7 +75,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   private val cutOff = TrieMap.empty[String, Unit]
 
   // The context is complete only by the first shuffle, but a query may make a broadcast before that. So these listen from now on.
-  private val sc = Driver.startingContext
+  private val sc: SparkContext = Driver.startingContext
   private val tasks = new KeelringTasks(sc)
   private val reruns = new Reruns(tracker, tasks)
   private lazy val placements = new Placements(sc)
@@ -111,7 +119,10 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     pool.closeGroup()
     pool.close()
     Dependencies.clear()
-    if (hasShuffles) pool.overflow.foreach(_.deleteAll())
+    for (overflow <- pool.overflow) {
+      if (hasShuffles) overflow.deleteAll()
+      overflow.close()
+    }
   }
 
   /**
@@ -182,6 +193,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         answer(context, reruns.judge(shuffle, Run(map, output, sum, rows, filled)))
       case (Driver.Reads, shuffle: Int, task: Long, maps: Range) => answer(context, reruns.grant(shuffle, task, maps))
       case (Driver.Found, shuffle: Int, outputs: Array[(Int, Option[Long])] @unchecked) => context.reply(reruns.agrees(shuffle, outputs))
+      case Driver.HadoopSettings => context.reply(Driver.hadoopSettings(sc))
       case Driver.Samples => context.reply(samples)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
       // so all servers that the reader cannot use are given up at once. A replaced parcel is old news.

@@ -31,7 +31,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   }
 
   private def connect(): Pool = {
-    val pool = new Pool(conf, () => driver.askSync[Boolean](Driver.MakeRoom))
+    val pool = new Pool(conf, () => driver.askSync[Map[String, String]](Driver.HadoopSettings), () => driver.askSync[Boolean](Driver.MakeRoom))
     // After a failed read, the driver must hear when this executor can use the pool again.
     pool.regularly(if (hasFailed) Try(tellSilent((Driver.Silent, SparkEnv.get.executorId, _))))
     pool
@@ -95,9 +95,9 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     }
 
     /** Spark's own writer. Its file goes to the pool if `triesPool`, or else to the overflow, or else it stays. */
-    class FileWriter(triesPool: Boolean, takenBack: Long = 0) extends ShuffleWriter[K, V] {
+    class FileWriter(triesPool: Boolean, takenBack: Long = 0, reason: Option[String] = None) extends ShuffleWriter[K, V] {
       private val writer = sparks()
-      private var why = objection.getOrElse(pool.refusal)
+      private var why = reason.orElse(objection).getOrElse(pool.refusal)
       private var isFutile = takenBack > 0
 
       override def write(rows: Iterator[Product2[K, V]]): Unit = writer.write(rows)
@@ -136,7 +136,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
         new FileWriter(false)
       case Some(_) if !pool.mayHaveRoom => new FileWriter(false)
       case Some(rows) =>
-        new RowWriter(rows, map, new Upload(pool, shuffle, task, mayUsePool), context, metrics, new FileWriter(false, _))
+        new RowWriter(rows, map, new Upload(pool, shuffle, task, mayUsePool), context, metrics, new FileWriter(false, _, _))
       case None => new FileWriter(true)
     }
   }
@@ -235,7 +235,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   }
 
   override def stop(): Unit = {
-    synchronized(connection).foreach(_.close())
+    for (pool <- synchronized(connection)) {
+      pool.close()
+      pool.overflow.foreach(_.close())
+    }
     super.stop()
   }
 

@@ -16,6 +16,7 @@ private object Why {
   val AtLimit = "atLimit"
   val Unavailable = "poolUnavailable"
   val TooLarge = "tooLarge"
+  val Scattered = "scattered"
   val CutOff = "executorCutOff"
   val Repeated = "repeated"
 
@@ -24,6 +25,7 @@ private object Why {
     AtLimit -> "the team or the application was at its limit",
     Unavailable -> "the pool was slow, silent or absent (the executors' logs say more)",
     TooLarge -> "earlier outputs of this shuffle had not fitted",
+    Scattered -> "a task had too little memory to gather the rows of so many partitions",
     CutOff -> "an executor could not reach the pool",
     Repeated -> "the task or its stage ran for the third time")
 }

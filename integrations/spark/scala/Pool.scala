@@ -83,9 +83,10 @@ private case class Lost(parcels: Seq[(BlockManagerId, String)]) extends Exceptio
 /**
  * One JVM's connection to the pool, and its membership of the application's group.
  *
+ * @param hadoopSettings gives the job's settings, for the overflow
  * @param makeRoom says whether the driver's [[Collector]] has pages on their way back
  */
-private class Pool(conf: SparkConf, makeRoom: () => Boolean = () => false) extends Logging {
+private class Pool(conf: SparkConf, hadoopSettings: () => Map[String, String], makeRoom: () => Boolean = () => false) extends Logging {
   private def millis(key: String, default: String) = {
     val value = conf.getTimeAsMs(key, default)
     require(value > 0, s"$key must be a positive time, such as $default")
@@ -105,7 +106,7 @@ private class Pool(conf: SparkConf, makeRoom: () => Boolean = () => false) exten
   val context: UUID = UUID.randomUUID
 
   private val names = new Names(conf)
-  val overflow: Option[Overflow] = Overflow.of(conf, names)
+  val overflow: Option[Overflow] = Overflow.of(conf, names, hadoopSettings, readMs, writeMs)
 
   /** A JVM that cannot load the library is like one that reaches no server. */
   private val session: Either[String, Long] =

@@ -91,6 +91,17 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     /** All that tasks have made of its rows. */
     def made(maps: Range => Boolean): Set[Option[Record]] = madeFromCache ++ readers(maps).filter(_.running.isEmpty).map(_.wroteTo)
 
+    /** Of the ended readers that nothing tells apart, one stands for all. Call it between events. */
+    def mergeClaims(): Unit = {
+      val seen = mutable.Set.empty[(Option[Int], Option[Record], Int, Int)]
+      claims = claims.filter { case (reader, maps) =>
+        reader.running.nonEmpty || !reader.hasFailed && {
+          reader.wroteTo = reader.wroteTo.map(standIn)
+          seen.add((Some(reader.stage).filter(tasks.hasStage), reader.wroteTo, maps.start, maps.end))
+        }
+      }
+    }
+
     def forgetReaders(): Unit = {
       claims = Nil
       madeFromCache = Set.empty
@@ -108,7 +119,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   private val records = mutable.LongMap.empty[Record]
   private val running = mutable.LongMap.empty[Reader]
 
-  /** In `madeFromCache`, this stands for all records that have been emptied. */
+  /** In what tasks have made, this stands for all records that have been emptied. */
   private val emptied = new Record(-1)
   empty(emptied)
 
@@ -119,6 +130,8 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   private val lostCaches = new LostCaches(tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
   private val cacheResults = new CacheResults
   Seq(cacheReaders, cacheResults, outdated, lostCaches).foreach(tasks.listen)
+
+  private def standIn(record: Record): Record = if (record.isEmptied) emptied else record
 
   private def recordOf(shuffle: Int): Record = records.getOrElseUpdate(shuffle, new Record(shuffle))
 
@@ -220,9 +233,9 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   def tidy(): Unit = synchronized {
     records.keys.map(_.toInt).filter(Dependencies.of(_).isEmpty).toList.foreach(forget)
     for (record <- records.values; each <- record :: record.earlier) {
-      each.madeFromCache = each.madeFromCache.map(_.map(later => if (later.isEmptied) emptied else later))
+      each.madeFromCache = each.madeFromCache.map(_.map(standIn))
     }
-    if (running.nonEmpty) afterEnds(())
+    if (running.nonEmpty) afterEnds(for (record <- records.values; each <- record :: record.earlier) each.mergeClaims())
   }
 
   /** Takes note of the readers that have ended, and then runs `work`. By then Spark has registered their outputs. */

@@ -8,10 +8,11 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 /**
  * Sends SQL's rows to the pool while the map task makes them, with no sort and no file.
  *
- * If the pool refuses, Spark's own writer gets all rows, beginning with those that were written here.
+ * If the pool refuses, Spark's own writer gets all rows, beginning with those that were written here. So it does if
+ * the index is full, which takes very many partitions and little memory, since only a sort can make fewer frames of those.
  * So nothing is counted until the parcel is sealed.
  *
- * @param toFile makes that writer, and hears how many bytes were taken back from the pool
+ * @param toFile makes that writer, and hears how many bytes were taken back from the pool, and why if the pool is not to blame
  */
 private class RowWriter[K, V](
     shuffle: RowShuffle,
@@ -19,7 +20,7 @@ private class RowWriter[K, V](
     upload: Upload,
     context: TaskContext,
     metrics: ShuffleWriteMetricsReporter,
-    toFile: Long => ShuffleWriter[K, V]) extends ShuffleWriter[K, V] {
+    toFile: (Long, Option[String]) => ShuffleWriter[K, V]) extends ShuffleWriter[K, V] {
   private val partitions = shuffle.dependency.partitioner.numPartitions
   private val index = new Index(map, partitions)
   private val frames = new Frames.Encoder(upload, map, shuffle.compresses)
@@ -51,7 +52,7 @@ private class RowWriter[K, V](
       case None =>
         val sections = index.extents.map { case (partition, length) => Section(map, partition, length, () => Upload.damaged) }
         val again = new RowReader(upload.takeBack(), sections, shuffle.fields, new RowCount, _ => context.killTaskIfInterrupted())
-        fallback = Some(toFile(upload.takenBack))
+        fallback = Some(toFile(upload.takenBack, Some(Why.Scattered).filter(_ => index.isFull)))
         // The pool gets its pages back as soon as their rows have been read.
         fallback.get.write(again.asInstanceOf[Iterator[Product2[K, V]]] ++ {
           upload.close()
@@ -87,6 +88,7 @@ private class RowWriter[K, V](
     val (began, before) = (System.nanoTime, upload.length)
     frames.write(rows, length)
     index.add(partition, upload.length - before)
+    if (index.isFull) upload.stop()
     sendingNanos += System.nanoTime - began
   }
 }

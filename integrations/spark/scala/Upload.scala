@@ -67,6 +67,12 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: Boolean =
       if (isRefused) None else Some(pool.seal(shuffle, task).getOrElse(throw Upload.lost))
     }
 
+  /** Sends no more, as if the pool were full. */
+  def stop(): Unit = {
+    settle()
+    if (!isRefused) answer = Pool.Full
+  }
+
   /** All that was written, after a refusal. */
   def takeBack(): InputStream = {
     val all = new java.util.Vector[InputStream]

@@ -88,7 +88,7 @@ def patience() -> None:
         pool.start()
         wait_until_used(app)
         jvm, answers = app.sc._jvm, []
-        ours = jvm.org.apache.spark.shuffle.keelring.Pool(app.scala.getConf(), jvm.Always())
+        ours = jvm.org.apache.spark.shuffle.keelring.Pool(app.scala.getConf(), None, jvm.Always())
         buffer = jvm.java.nio.ByteBuffer.allocateDirect(32 * MIB).position(32 * MIB)
         threading.Thread(
             target=lambda: answers.append(ours.appendNow(0, buffer).toString()), daemon=True
@@ -175,6 +175,33 @@ def bad_overflow() -> None:
     say("with no pool and a path that takes nothing, outputs stay in files, and the log says why")
 
 
+def silent_overflow() -> None:
+    """A named pipe stands for a store that does not answer. Its opening ignores interrupts too."""
+    with Pool(16) as pool, tempfile.TemporaryDirectory() as folder:
+        settings = KEEP_SHUFFLES | {
+            "spark.keelring.overflow": f"file://{folder}",
+            "spark.keelring.readTimeout": "5s",
+            "spark.keelring.writeTimeout": "10s",
+        }
+        with sql_on(pool, "local[2]", settings) as app:
+            app.may_lose_outputs = True
+            shuffle = Rows(app, 2, 1)
+            shuffle.run()
+            assert set(app.servers()) == {"overflow"}, app.servers()
+            [root] = Path(folder).iterdir()
+            for file in list(root.glob("*/[0-9]*")):
+                file.unlink()
+                os.mkfifo(file)
+            assert finished_maps(shuffle.run()) == [0, 1]
+            say("a read from a silent path ends, and the outputs are made again")
+
+            (coming := root / str(app.shuffles()[-1] + 1)).mkdir()
+            for task in range(100):
+                os.mkfifo(coming / str(task))
+            assert not any(map(failure, Rows(app, 2, 1).run())) and set(app.servers()) == {None}
+            say("a write to a silent path ends, and the outputs stay in files")
+
+
 def contexts() -> None:
     """Both contexts write files of the same names and lengths, whose partitions begin at other places."""
 
@@ -246,4 +273,4 @@ def s3() -> None:
         check_overflow("s3a://bucket/shuffles", settings | jars)
 
 
-SCENARIOS = [collects, oversize, patience, overflow, bad_overflow, contexts]
+SCENARIOS = [collects, oversize, patience, overflow, bad_overflow, silent_overflow, contexts]

@@ -1,17 +1,8 @@
-"""With `spark.dynamicAllocation.cachedExecutorIdleTimeout`, executors that hold the only copy of a shuffle are
-released.
+"""Promise: the Spark guide says of outputs that miss the pool: "An executor that has such files is not released".
 
-Promise: the Spark guide says of outputs that miss the pool: "An executor that has such files is not
-released". It tells users to turn Spark's own shuffle tracking off for that reason.
-
-Symptom: the team is at its limit, so the outputs go to the executors' files. The application also
-sets `cachedExecutorIdleTimeout`, as shared clusters do so that `cache()` cannot pin executors for ever.
-After that time the executors are released, their files are lost, and the next action on the same
-DataFrame runs the map stage again. Spark's own shuffle tracking keeps those executors under the
-same setting.
-
-Cause: LocalFiles.scala protects such an executor by inventing a cached block on it, and this
-setting bounds how long a cached block protects an executor.
+Trigger: the team is at its limit, so the outputs go to the executors' files. The application also sets
+`cachedExecutorIdleTimeout`, as shared clusters do so that `cache()` cannot pin executors for ever.
+See journal/bug-spark-released-an-executor-with-files.md.
 
 With --control the setting is left out. With --plain Spark runs without the plug-in, and tracks shuffles itself.
 """

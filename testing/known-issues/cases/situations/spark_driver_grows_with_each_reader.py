@@ -1,11 +1,8 @@
 """Promise: "Jobs need no change" (integrations/spark/README.md). So a driver that runs for weeks without the plug-in
-should do so with it.
+does so with it.
 
-Symptom: an application keeps one shuffle, and reads it again and again. The driver keeps objects for every reduce task
-that has ever read it, until the shuffle is dropped.
-
-Cause: `Reruns.grant` adds each reader to `Record.claims`, and only a rollback or a drop shortens that list. One entry
-for each range of map tasks and each outcome would do.
+Trigger: an application keeps one shuffle, and reads it again and again.
+See journal/bug-spark-driver-kept-every-reader.md.
 
 The control makes a new shuffle for each job, and lets go of the old one.
 """

@@ -1,17 +1,9 @@
-"""A Spark map task runs out of heap with the plug-in, when it follows a large window and has many partitions.
+"""Promise (integrations/spark/README.md): "Jobs need no change", so a task's memory does not grow with its rows.
 
-Promise (integrations/spark/README.md): "Jobs need no change." "A map task gathers up to 32 MiB of rows, as far as
-Spark grants that memory. It keeps only 2 MiB once another of its operators needs the memory."
+Trigger: a window over 24 million narrow rows feeds a shuffle with 20,000 partitions, in a heap of 600 MiB. The window
+takes the memory of the row buffers, so a frame has only a row or two. See journal/bug-spark-index-filled-the-heap.md.
 
-Symptom: a window over 24 million narrow rows feeds a shuffle with 20,000 partitions, in a heap of 600 MiB.
-The JVM fails with an OutOfMemoryError in the plug-in's `Index`. Plain Spark spills, and gives the answer (--plain).
-
-Cause: once another operator has needed memory, `RowBuffers` has 2 MiB for the rest of the task, and sends every buffer
-when that is used up. A buffer takes at least 256 bytes, so with over 8,192 partitions a frame has only a row or two.
-`Index` keeps 8 to 24 bytes for each frame, and 12 more when it is written. That grows with the number of rows, is not
-asked of Spark, and cannot be spilled.
-
---control has 200 partitions.
+--control has 200 partitions. --plain has no plug-in.
 """
 
 import sys

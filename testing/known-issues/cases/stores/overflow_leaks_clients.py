@@ -1,9 +1,7 @@
-"""An application that overflows keeps a bounded number of its store's clients open.
+"""Promise: an application that overflows keeps a bounded number of its store's clients open.
 
-Symptom: with `fs.s3a.impl.disable.cache=true`, or the same for another scheme, each write and each read of the overflow
-makes a new client of the store, and none is closed. An S3A client has its own pools of threads and connections.
-
-Cause: `Overflow.files` calls `Path.getFileSystem` for each use, and relies on Hadoop's cache to give the same client.
+Trigger: `fs.s3a.impl.disable.cache=true`, or the same for another scheme.
+See journal/bug-spark-overflow-client.md.
 
 The control leaves the cache on.
 """
@@ -16,6 +14,9 @@ JOB = """
 spark = start("local[2]")
 time.sleep(4)
 report(spark.range(0, 400000, 1, 20).repartition(20)._jdf.queryExecution().toRdd().count())
+input()
+spark.stop()
+report("stopped")
 input()
 """
 
@@ -33,6 +34,10 @@ def test() -> tuple[bool, str]:
         with _store.Job(pool, settings, JOB) as job:
             job.report()
             made, closed, puts, gets = map(_store.notes(pool).count, ["made", "closed", "put", "get"])
+            job.go_on()
+            job.report()
+            if not _pool.until(lambda: (notes := _store.notes(pool)).count("made") == notes.count("closed"), 60):
+                return True, f"the application has stopped, and {made} clients of the store are not all closed"
         assert puts >= 20, puts
         return (
             made - closed > 10,

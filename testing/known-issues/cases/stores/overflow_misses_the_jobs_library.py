@@ -1,11 +1,7 @@
-"""The overflow needs its store's library "as for any data of the job", and outputs there outlive their executor.
+"""Promise: the overflow needs its store's library "as for any data of the job".
 
-Symptom: the plug-in is in `extraClassPath`, as the guide demands for Spark 3.5, and the store's library comes by
-`--packages` or `spark.jars`. The job itself can write to the store. But no output reaches the overflow, and the
-executor's log has a ClassNotFoundException.
-
-Cause: `Overflow.hadoop` replaces the thread's class loader with the plug-in's own. From `extraClassPath` that is the
-JVM's system loader, which has none of the application's jars.
+Trigger: the plug-in is in `extraClassPath`, as the guide demands for Spark 3.5, and the store's library comes by
+`--packages` or `spark.jars`. See journal/bug-spark-overflow-client.md.
 
 The control puts the plug-in into `spark.jars` too, which only Spark 4 allows.
 """

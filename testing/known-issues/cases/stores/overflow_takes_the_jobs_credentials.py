@@ -1,12 +1,7 @@
-"""If the overflow path cannot be written, outputs stay in files and the job goes on. It needs credentials "as for any
-data of the job".
+"""Promise: the overflow needs credentials "as for any data of the job", and does not disturb the job's own writes.
 
-Symptom: a job sets its store's key in `sc.hadoopConfiguration`, and writes its result to the bucket that also has the
-overflow. The overflow is refused, and then the job's own write fails with 403. Without the overflow, the job succeeds.
-
-Cause: `Overflow.files` makes its client from `spark.hadoop.*` alone, by `Path.getFileSystem`. Hadoop caches that client
-by scheme, bucket and user, and ignores the settings of later callers. So the job's tasks get the client without the
-key.
+Trigger: a job sets its store's key in `sc.hadoopConfiguration`, and writes its result to the bucket that also has the
+overflow. See journal/bug-spark-overflow-client.md.
 
 The control leaves `spark.keelring.overflow` out.
 """
@@ -21,6 +16,7 @@ spark.sparkContext._jsc.hadoopConfiguration().set("fs.store.key", "secret")
 try:
     spark.range(0, 40000, 1, 2).repartition(2).write.csv(f"store://bucket{DIR}/result")
     report("")
+    report(newest_places(spark))
 except Exception as error:
     report(next((line.strip() for line in str(error).splitlines() if "403" in line), "?" + str(error)[:2000]))
 spark.stop()
@@ -32,13 +28,18 @@ def test() -> tuple[bool, str]:
         _store.full_pool(pool)
         store, settings = _store.build_store(pool)
         settings |= _store.on_class_path(_spark.JAR, store)
+        settings["spark.cleaner.referenceTracking"] = "false"
+        settings["spark.sql.classic.shuffleDependency.fileCleanup.enabled"] = "false"
         if not _pool.CONTROL:
             settings["spark.keelring.overflow"] = f"store://bucket{pool.dir}/shuffles"
         with _store.Job(pool, settings, JOB) as job:
             failure = job.report()
+            where = [] if failure or _pool.CONTROL else job.report()
         assert not failure.startswith("?"), failure
         if failure:
             return True, "the job's own write failed: " + failure.replace(str(pool.dir), "")[-170:]
+        if not all(it.startswith("keelring") for it in where):
+            return True, f"the overflow lacked the job's key, so the outputs are at {where}"
         return False, "the job wrote its result"
 
 

@@ -1,11 +1,7 @@
-"""When a server stays silent for `spark.keelring.readTimeout`, Spark repeats the map tasks whose outputs were there.
+"""Promise: when a server stays silent for `spark.keelring.readTimeout`, Spark repeats the map tasks of its outputs.
 
-Symptom: a shuffle lies wholly in the pool, and one of its servers dies. An older shuffle has outputs in the overflow,
-whose store does not answer just now. The job needs nothing of that store, but stands still for as long as the store's
-client waits.
-
-Cause: `PoolOutputs.report` probes one output of every place, the overflow included, and waits for that without a limit.
-`Overflow.read` has no timeout of its own. S3A by default waits 200 s for a socket, and then tries again several times.
+Trigger: a shuffle lies wholly in the pool, and one of its servers dies. An older shuffle has outputs in the overflow,
+whose store does not answer just now. See journal/bug-spark-silent-overflow.md.
 
 In the control the store answers.
 """
