@@ -1,4 +1,4 @@
-"""Promise: a seal that runs out of time says that its parcel may exist, and does not report a plain loss (docs/python.md).
+"""Promise: a seal that runs out of time says that its parcel may exist, and reports no plain loss (docs/python.md).
 
 Trigger: a node is paused while a writer seals. The pause must fall into the seal's last step, so the script tries
 several times. See journal/bug-python-seal-reported-a-loss.md.
