@@ -2,10 +2,11 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags,
     Generation, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner, OpenFlags, ReplyAttr,
@@ -24,6 +25,20 @@ const CACHE_TIME: Duration = Duration::from_secs(86_400);
 /// The image's name. `mount` would reuse the loop device of an earlier image with the same path.
 pub fn name() -> String {
     format!("image-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos())
+}
+
+/// The kernel ends a connection whose request has timed out, so a long wait for the pool would cost
+/// every file. It reads its `settings` only as the connection begins. An older kernel has none.
+pub fn expect_no_timeout(settings: &Path) -> Result<()> {
+    for name in ["default_request_timeout", "max_request_timeout"] {
+        let seconds = std::fs::read_to_string(settings.join(name));
+        ensure!(
+            !seconds.is_ok_and(|seconds| seconds.trim() != "0"),
+            "FUSE has a timeout, under which a long wait for the pool would cost every file; \
+             run `sysctl fs.fuse.{name}=0` first"
+        );
+    }
+    Ok(())
 }
 
 /// Answers the kernel's requests on threads of its own. `fuse` must be mounted already.
@@ -172,6 +187,24 @@ impl Filesystem for Image {
         match self.0.failure() {
             None => reply.ok(),
             Some(_) => reply.error(Errno::EIO),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_timeout_of_the_kernel_is_refused() {
+        let settings = tempfile::tempdir().unwrap();
+        expect_no_timeout(settings.path()).unwrap();
+        for name in ["default_request_timeout", "max_request_timeout"] {
+            std::fs::write(settings.path().join(name), "30\n").unwrap();
+            let refusal = expect_no_timeout(settings.path()).unwrap_err().to_string();
+            assert!(refusal.contains(&format!("fs.fuse.{name}=0")), "{refusal}");
+            std::fs::write(settings.path().join(name), "0\n").unwrap();
+            expect_no_timeout(settings.path()).unwrap();
         }
     }
 }

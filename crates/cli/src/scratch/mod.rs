@@ -45,6 +45,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(args.size.is_none_or(is_possible), "--size must be from {SIZE_MIN} to {SIZE_MAX}");
     let pool = args.pool.load()?;
     let fuse = mounts::open_fuse()?;
+    image::expect_no_timeout("/proc/sys/fs/fuse".as_ref())?;
     // The last process of a mount namespace unmounts before its files close. If it were killed, ext4
     // would wait for its own dead server. While this file is open, the namespace outlasts `fuse`.
     let _namespace = File::open("/proc/self/ns/mnt").context("cannot read /proc")?;
@@ -53,14 +54,6 @@ pub fn run(args: Args) -> Result<()> {
         complain(format!(
             "warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}"
         ));
-    }
-    for setting in ["default_request_timeout", "max_request_timeout"] {
-        let seconds = std::fs::read_to_string(format!("/proc/sys/fs/fuse/{setting}"));
-        if seconds.is_ok_and(|seconds| seconds.trim() != "0") {
-            complain(format!(
-                "warning: a long wait for the pool will cost every file; set fs.fuse.{setting} to 0"
-            ));
-        }
     }
     let mut point = MountPoint::claim(&args.directory, image::name())?;
 
