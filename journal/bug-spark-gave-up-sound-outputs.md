@@ -6,15 +6,15 @@
 |---|---|---|
 | A table was joined with its own broadcast, and none of 4,000 rows found its partner. | The driver listened only from the first shuffle, and an adaptive plan makes its broadcast earlier. | It listens from the context's start. Spark hides a context until it is complete, so the plug-in reads a private field. The search for earlier blocks is deleted. |
 | So it was with the table's own `GROUP BY`. Shares of a subquery's sum added up to 1.006. | `CacheResults` knew only the caches of a job's last stage. | It takes those of all the job's stages, also skipped ones. |
-| Four deaths in one stage aborted a deterministic job. | Each cost the stage one of its four attempts. | Open. See below. |
-| A query failed because an earlier one had broadcast the same table. | Its outputs were repeated for no need, and judged against that broadcast. | Open. |
+| Four deaths in one stage aborted a deterministic job. | Each cost the stage one of its four attempts. | See below. |
+| A query failed because an earlier one had broadcast the same table. | Its outputs were repeated for no need, and judged against that broadcast. | See below. |
 | One death failed every later query on a second cached table, which had a column with the time of loading. | The repeats had other times, and the second cache had the earlier ones. | Open. |
 | The driver had 83 records for one live shuffle. | `madeFromCache` kept the record of every later shuffle. | One empty record stands for all that are gone. |
 | After an early clean-up, one `collect` lacked about 2,000 of 8,000 ids. | A cache with no block left passed, although the stage's finished tasks had read it. | The reader is refused if its stage has made a result already. |
 
 ## Letting the outputs wait was built, and taken out
 
-The three open rows come of giving sound outputs up. So a second version kept them in two cases, until a stage might compute the lost block again:
+Three of these rows come of giving sound outputs up. So a second version kept them in two cases, until a stage might compute the lost block again:
 
 - A cache that was made from them still had blocks.
 - Stages were running, and none of them had a cache, made a broadcast, or had a single task. The outputs then went when the next stage began.
@@ -40,13 +40,20 @@ We had foreseen the first two by reading, and had wrongly taken them for a fair 
 
 ## What is left
 
-Commit 80dc559a finishes all of these jobs.
+Narrower steps have since cured [the four deaths](bug-spark-deaths-used-up-a-stages-attempts.md), [the finished broadcast](bug-spark-garbage-broadcast-failed-a-query.md), and [a union](bug-spark-refused-an-unrelated-union.md) that the last row's fix had refused. None of them keeps an output.
 
-- The three open rows of the first table. A broadcast of a cached table, or of its aggregate, counts until the table is unpersisted, since the driver cannot tell when it is garbage.
-- The last row's fix also refuses a union whose other branch has made a result. It asks about the stage, and should ask about the tasks that read the cache.
+The second cache with the time of loading is still open, and commit 80dc559a finishes that job. Its outputs may stay only if the lost block is proved to come back the same. These proofs were weighed on paper.
+
+| Proof | Why it lost |
+|---|---|
+| The RDD's `outputDeterministicLevel` | Spark calls an RDD with random rows determinate too. |
+| The cached plan is deterministic | A user's function counts as deterministic by default, and a file may be overwritten. Only ranges and literal rows would be left. |
+| A digest of each block, compared when it is computed again | Any task may compute a block, and the driver hears of that too late to stop a result. |
+| A digest of each map task's cached inputs. A repeat with the same inputs gives its earlier output back. | This is the most promising. But every map task on a cache would hash its blocks with no fault, and could not tell that a block is still the one that it has read. |
+| Drop the second cache, and admit the repeats | An earlier query's result has the old times, so the rule for used outputs refuses all the same. |
 
 ## Tests
 
-Each row of both tables has a case in `testing/known-issues/cases/spark`, and so has the union. The open ones are expected failures.
+Each row of both tables has a case in `testing/known-issues/cases/spark`, and so has the union. The open one is an expected failure.
 `scripts/spark check lost_caches` also has both kinds of broadcast, and demands a refusal.
 On the earlier jar each of those gave 0 of 8,000 rows. Their first version passed there, because tables with the same plan shared one cache.

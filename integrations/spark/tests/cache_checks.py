@@ -85,6 +85,15 @@ def joined_with_broadcast(app: Application, is_grouped: bool) -> RDD:
     return rows
 
 
+def joined_in_a_finished_query(app: Application) -> RDD:
+    """A query has made the broadcast, and has succeeded. These rows come of the same plan."""
+    token = "reflect('java.util.UUID', 'randomUUID') as token"
+    table = app.spark.range(0, len(ALL), 1, 2).selectExpr("id", token, "'finished'").cache()
+    joined = table.join(table.select("token").hint("broadcast"), "token")
+    assert len(joined.collect()) == len(ALL)
+    return joined.rdd.map(lambda row: (row.id, row.id))
+
+
 def refuse_half_a_result(app: Application) -> None:
     """The executor dies when a stage has the rows of a cache, and has yet to get those of its shuffle."""
 
@@ -129,7 +138,8 @@ def lost_caches() -> None:
         of_broadcast = broadcast_join(app)
         of_first_join = reshuffled(first_join)
         of_aggregate = reshuffled(joined_with_broadcast(app, is_grouped=True))
-        fail_to_read(of_first_join.union(of_aggregate))
+        of_finished = reshuffled(joined_in_a_finished_query(app))
+        fail_to_read(app.sc.union([of_first_join, of_aggregate, of_finished]))
         app.sc.union([of_used, of_saved, of_fixed]).count()
         replace_executor(app)
 
@@ -153,6 +163,7 @@ def lost_caches() -> None:
         expect_refusal("a broadcast has the lost block's rows", of_broadcast)
         expect_refusal("a broadcast from before the first shuffle has them", of_first_join)
         expect_refusal("a broadcast has got them through a shuffle", of_aggregate)
+        expect_refusal("a finished query's broadcast has them, and lives", of_finished)
         refuse_half_a_result(app)
         say("other rows are refused once a result or a broadcast has the earlier ones")
 
@@ -217,6 +228,28 @@ def cleanups() -> None:
         found = later.values().collect()
         assert sorted(found) == ALL, f"{len(set(found))} ids in {len(found)} rows"
         say("a later shuffle that needs the new run is made again as a whole")
+
+        for branch in "apart", "cache", "shuffle", "checkpoint":
+            rows = placements(app)["random pairs"]
+            empty, other = rows.map(int).cache(), rows.keyBy(int)
+            if branch == "apart":
+                other = app.sc.parallelize(ALL, 2).keyBy(int)
+            elif branch == "shuffle":
+                other = reshuffled(other)
+            else:
+                # PySpark skips an RDD that has a local checkpoint, unless it is cached too.
+                other.cache()
+                if branch == "checkpoint":
+                    other.localCheckpoint()
+            assert other.count() == empty.count() == len(ALL)
+            empty.unpersist(blocking=True).cache()
+            rows.cleanShuffleDependencies(blocking=True)
+            both = other.values().union(empty)
+            if branch == "apart":
+                assert sorted(both.collect()) == sorted(2 * ALL)
+            else:
+                expect_refusal(f"a union has the earlier run's rows from a {branch}", both)
+        say("a union fills an empty cache only if its other branch has nothing of the earlier run")
 
 
 SCENARIOS = [lost_caches, cache_readers, cleanups]

@@ -1,16 +1,9 @@
-"""A wholly deterministic query is aborted once four executors with cached blocks have died during its last stage.
+"""Promise (integrations/spark/README.md): the deaths of executors with cached partitions abort no stage that gets on.
 
-Promise (integrations/spark/README.md): after an executor ends with cached partitions, the outputs "are made again too,
-if a job still needs them". The job fails only "if the rows differ".
+Trigger: a cached range is shuffled, and read by a long stage. The executor is killed four times in that stage, each
+time after new progress. See journal/bug-spark-deaths-used-up-a-stages-attempts.md.
 
-Symptom: a cached range is shuffled, and read by a long stage. The executor is killed four times in that stage, each
-time after new progress. Spark aborts the job. Plain Spark finishes it with its shuffle service (--plain).
-
-Cause: `OutdatedOutputs` takes sound outputs from Spark, and the stage's next reader gets a
-`MetadataFetchFailedException`. Each death so costs one of the stage's four attempts
-(`spark.stage.maxConsecutiveAttempts`), whatever progress was made.
-
---control has the same kills, and no cache.
+--control has the same kills, and no cache. --plain has Spark's shuffle service in the place of the plug-in.
 """
 
 import os
