@@ -16,6 +16,6 @@ When a read runs out of time, the reads that wait for a thread fail with it. One
 
 The job above now takes 8 s, with a read timeout of 3 s.
 
-**Cost.** Each request passes to another thread. A store that is slower than these times has its outputs made again, or left in files. The last deletion is interrupted after 20 s, where it used to go on for as long as the JVM lived.
+**Cost.** Each request passes to another thread. A shuffle of 40 by 40 small blocks, wholly on a local directory, took 0.82 to 1.26 s before, and 1.14 to 1.37 s after. Those are nine runs each, from three applications of each jar in turn, on a busy machine. A store that is slower than these times has its outputs made again, or left in files. The last deletion is interrupted after 20 s, where it used to go on for as long as the JVM lived.
 
 **Tests.** The case `silent_overflow_holds_up_a_recovery`, and `scripts/spark check silent_overflow`.
