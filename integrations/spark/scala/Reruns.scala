@@ -91,6 +91,17 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     /** All that tasks have made of its rows. */
     def made(maps: Range => Boolean): Set[Option[Record]] = madeFromCache ++ readers(maps).filter(_.running.isEmpty).map(_.wroteTo)
 
+    /** Of the ended readers that nothing tells apart, one stands for all. Call it between events. */
+    def mergeClaims(): Unit = {
+      val seen = mutable.Set.empty[(Option[Int], Option[Record], Int, Int)]
+      claims = claims.filter { case (reader, maps) =>
+        reader.running.nonEmpty || !reader.hasFailed && {
+          reader.wroteTo = reader.wroteTo.map(standIn)
+          seen.add((Some(reader.stage).filter(tasks.hasStage), reader.wroteTo, maps.start, maps.end))
+        }
+      }
+    }
+
     def forgetReaders(): Unit = {
       claims = Nil
       madeFromCache = Set.empty
@@ -108,7 +119,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   private val records = mutable.LongMap.empty[Record]
   private val running = mutable.LongMap.empty[Reader]
 
-  /** In `madeFromCache`, this stands for all records that have been emptied. */
+  /** In what tasks have made, this stands for all records that have been emptied. */
   private val emptied = new Record(-1)
   empty(emptied)
 
@@ -117,8 +128,11 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   })
   private val outdated = new OutdatedOutputs(tracker, tasks, shuffle => synchronized(recordOf(shuffle).changedAt = tracker.getEpoch))
   private val lostCaches = new LostCaches(tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
-  private val cacheResults = new CacheResults
+  private val broadcasts = new Broadcasts
+  private val cacheResults = new CacheResults(broadcasts)
   Seq(cacheReaders, cacheResults, outdated, lostCaches).foreach(tasks.listen)
+
+  private def standIn(record: Record): Record = if (record.isEmptied) emptied else record
 
   private def recordOf(shuffle: Int): Record = records.getOrElseUpdate(shuffle, new Record(shuffle))
 
@@ -166,7 +180,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     for (cache <- old.caches & cacheReaders.cachesOf(watch); blocks = tasks.areCached(cache)) {
       if (blocks.contains(true)) { if (blocks.contains(false)) throw Reruns.refusal }
       // No block is left, but this stage's finished tasks may have read some.
-      else if (cacheResults.hasBegun(watch.stage)) throw Reruns.refusal
+      else if (mayHaveResultOf(old, watch.stage)) throw Reruns.refusal
       else old.caches -= cache
     }
     watch.shuffle.map(recordOf) match {
@@ -179,6 +193,12 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
           old.claims = old.claims.filterNot { case (reader, _) => isIn(reader) }
         }
     }
+  }
+
+  /** A stage's finished tasks are clear only if their lineage, such as a union's other branch, lacks the shuffle. */
+  private def mayHaveResultOf(old: Record, stage: Int): Boolean = {
+    val done = cacheResults.partitionsOf(stage)
+    done.nonEmpty && (old.caches.exists(cacheResults.hasOther(stage, _)) || !tasks.rddOf(stage).exists(Lineage.avoid(_, done, old.shuffle)))
   }
 
   def drop(shuffle: Int): Unit = if (Dependencies.of(shuffle).isEmpty) synchronized(forget(shuffle)) else {
@@ -220,9 +240,9 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
   def tidy(): Unit = synchronized {
     records.keys.map(_.toInt).filter(Dependencies.of(_).isEmpty).toList.foreach(forget)
     for (record <- records.values; each <- record :: record.earlier) {
-      each.madeFromCache = each.madeFromCache.map(_.map(later => if (later.isEmptied) emptied else later))
+      each.madeFromCache = each.madeFromCache.map(_.map(standIn))
     }
-    if (running.nonEmpty) afterEnds(())
+    if (running.nonEmpty) afterEnds(for (record <- records.values; each <- record :: record.earlier) each.mergeClaims())
   }
 
   /** Takes note of the readers that have ended, and then runs `work`. By then Spark has registered their outputs. */
@@ -253,7 +273,9 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     // If a plan has left a shuffle out, nobody would check that shuffle's new rows against the plan.
     def isBeyondRecall(shuffle: Record) = shuffle.isDropped || shuffle.isPlanned && !shuffle.wasRead
     if (hasResult || later.exists(isBeyondRecall) || record.isPlanned && !record.plan.hasRoomFor(run)) Verdict.Refused
-    else if (busy.nonEmpty || busyOnCaches.nonEmpty) {
+    else if (record.lostInputs.exists { case (rdd, floor) => cacheResults.hasFinishedBroadcast(rdd, floor) }) {
+      if (broadcasts.mayYetGo()) Verdict.AskAgain else Verdict.Refused
+    } else if (busy.nonEmpty || busyOnCaches.nonEmpty) {
       (busy.flatMap(_.running) ++ busyOnCaches.flatMap(tasks.watch)).foreach(_.killIfOutdated())
       Verdict.AskAgain
     } else if (all.exists(it => tasks.cachesOf(it.shuffle).exists(tasks.areCached(_).contains(true)))) Verdict.Refused
