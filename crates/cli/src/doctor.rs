@@ -1,5 +1,6 @@
 //! `keelring doctor` checks this machine and every server, and says what to fix.
 
+mod keys;
 mod pleas;
 #[cfg(feature = "rdma")]
 mod rdma;
@@ -20,7 +21,7 @@ use keelring_node::RestoreGuard;
 use rustix::process::{Resource, getrlimit};
 
 use crate::flags::{PoolFile, not_a_member};
-use crate::nodes::check_distinct_nodes;
+use crate::nodes::{answering, check_distinct_nodes};
 use crate::output::{grouped, problem, say};
 use crate::parallel::at_once;
 use crate::shape::{differences, geometries};
@@ -75,22 +76,29 @@ pub fn run(args: Args) -> Result<()> {
             Some(Err(error)) => report.fail(problem(&error)),
             None => {}
         }
-        if let Err(error) = report.examine(&pool, view.server, view.usage.as_ref()) {
-            // The view's advice for a blank region takes the other servers into account.
-            let is_blank = matches!(
-                error,
-                keelring::Error::Unusable { reason: keelring::Unusable::Blank, .. }
-            );
-            let is_silent = matches!(error, Error::NoAnswer { .. });
+        let examined = match view.problem.clone().filter(|_| !view.reachable) {
+            // It has just kept the view waiting.
+            Some(detail) => Err((detail, true)),
+            None => report.examine(&pool, view.server, view.usage.as_ref()).map_err(|error| {
+                // The view's advice for a blank region takes the other servers into account.
+                let is_blank = matches!(error, Error::Unusable { reason: Unusable::Blank, .. });
+                let why = view.problem.clone().filter(|_| is_blank).unwrap_or(problem(&error));
+                (why, matches!(error, Error::NoAnswer { .. }))
+            }),
+        };
+        if let Err((why, is_silent)) = examined {
             if is_silent && run_event_loop(pool.is_keeping_out(view.server)).unwrap_or(false) {
                 report.fail(format!("its machine answers, but its node is out of files or queue pairs, or is paused. It {KEEPS_WAITING}"));
                 return report;
             }
-            report.fail(view.problem.clone().filter(|_| is_blank).unwrap_or(problem(&error)));
+            report.fail(why);
         }
         report
     }));
     let mut whole = whole_pool(&file, &configuration);
+    for (trouble, remedy) in crate::drains::troubles(&configuration.settings, &view) {
+        whole.check(false, trouble, remedy);
+    }
     whole.judge_tls(&file, &Vec::from_iter(reports.iter().filter_map(|it| it.tls)));
     if view.servers.len() > SERVERS_IN_FULL {
         reports[1..].iter_mut().for_each(Report::drop_good_findings);
@@ -101,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
         )));
     }
     reports.push(whole);
-    reports.push(wardens::examine(&pool)?);
+    reports.push_mut(wardens::examine(&configuration)?).judge_operators_key(&pool)?;
     reports.iter().for_each(|report| say(&report.text));
     let failures: usize = reports.iter().map(|report| report.failures).sum();
     ensure!(failures == 0, "{failures} of the checks failed");
@@ -142,11 +150,12 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
 /// Compares the servers with each other, and with the pool file.
 fn whole_pool(file: &Pool, now: &Configuration) -> Report {
     let mut report = Report::new("the pool".into());
-    match check_distinct_nodes(file).and_then(|()| check_distinct_nodes(&now.pool)) {
+    let pool = answering(&now.pool, now);
+    match check_distinct_nodes(&answering(file, now)).and_then(|()| check_distinct_nodes(&pool)) {
         Ok(()) => report.check(true, "no memory node is listed twice".into(), ""),
         Err(error) => report.fail(error.to_string()),
     }
-    let geometries = geometries(&now.pool);
+    let geometries = geometries(&pool);
     let unlike: Vec<_> =
         geometries.iter().flat_map(|other| differences(*other, geometries[0])).collect();
     if unlike.is_empty() {

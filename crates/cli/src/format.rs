@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     let pool = now.pool;
     let reference = reference_geometry(&pool, &servers);
-    let plans = args.plan(&pool, &servers, reference);
+    let mut plans = args.plan(&pool, &servers, reference);
     // A wrong pool file, or a region that the wardens wait for, may be why they gave no answer.
     let is_unanswered = |plan: &Result<_>| {
         let error = plan.as_ref().err().and_then(|error| error.downcast_ref());
@@ -51,9 +51,14 @@ pub fn run(args: Args) -> Result<()> {
     if plans.iter().any(is_unanswered) {
         let is_blank = |it: &Error| matches!(it, Error::Unusable { reason: Unusable::Blank, .. });
         now.missed.iter().filter(|it| !is_blank(it)).for_each(|it| eprintln!("warning: {it}"));
+    } else if matches!(reference, Reference::Unknown) && !plans.iter().any(is_out_of_reach) {
+        match args.shape.recall(&pool, servers[0]) {
+            Ok(Reference::Unknown) => {}
+            Ok(recalled) => plans = args.plan(&pool, &servers, recalled),
+            Err(error) => plans.push(Err(error)),
+        }
     }
     let plans = all(plans, "nothing was formatted")?;
-    all(vec![args.shape.expect_settings(&pool, reference)], "nothing was formatted")?;
 
     let report = |server, format: &Format| {
         let (pages, seats) = (format.geometry.pages, format.geometry.client_seats());
@@ -77,6 +82,15 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("warning: {}", not_a_member(server, &file.servers[server]));
     }
     Ok(())
+}
+
+/// Whether a plan has failed for a reason that no other settings would mend.
+fn is_out_of_reach<T>(plan: &Result<T>) -> bool {
+    let error = plan.as_ref().err().and_then(|error| error.downcast_ref());
+    matches!(
+        error,
+        Some(Error::NoAnswer { .. } | Error::Unusable { reason: Unusable::Refused(_), .. })
+    )
 }
 
 fn is_silent(error: &Error) -> bool {

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keelring::admin::{self, NodeReport, Observer, SeatSnapshot, SeatState};
-use keelring::{Error, Key, Pool};
+use keelring::admin::{self, KeyReport, NodeReport, Observer, SeatSnapshot, SeatState};
+use keelring::{Error, Key, Level, Pool};
 
 use self::currency::Currency;
 use crate::flags::PoolFile;
@@ -45,7 +45,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum KeyAction {
-    /// Put a new key in the pool file, beside the old one
+    /// Put a new key and a new operator's key in the pool file, beside the old ones
     Add {
         #[command(flatten)]
         pool: PoolFile,
@@ -66,7 +66,7 @@ enum KeyAction {
         #[command(flatten)]
         pool: PoolFile,
     },
-    /// Take the old key out of the pool file, once no node, warden or connected client needs it
+    /// Take the old keys out of the pool file, once no node, warden or connected client needs them
     Retire {
         #[command(flatten)]
         pool: PoolFile,
@@ -106,7 +106,7 @@ fn write_for_jobs(pool_file: &PoolFile, copy: &Path) -> Result<()> {
         "{path} exists, and is not this pool's file for jobs; choose another name"
     );
     // A new pool's file for jobs may be written before any node runs.
-    Currency::of(pool_file)?.expect_no_retired_key(pool_file)?;
+    Currency::of(pool_file)?.expect_no_retired_key()?;
     if pool.operator_key.is_none() {
         pool_file.update(|pool| _ = pool.operator_key.get_or_insert_with(Key::generate))?;
         say(format!(
@@ -128,20 +128,31 @@ fn add(pool_file: &PoolFile, force: bool) -> Result<()> {
     let file = pool_file.path.display();
     if !force {
         let currency = Currency::of(pool_file)?;
-        currency.expect_no_retired_key(pool_file)?;
-        ensure!(
-            currency == Currency::Current,
-            "no node has answered, so {file} may be out of date; start the pool, or add --force if \
-             this is the file that the nodes have"
-        );
+        currency.expect_no_retired_key()?;
+        currency.expect_no_less_tls()?;
+        currency.expect_proof()?;
     }
-    let add_key = |pool: &mut Pool| {
-        pool.old_key.get_or_insert_with(|| std::mem::replace(&mut pool.key, Key::generate()));
+    let now = pool_file.configuration()?;
+    // A process of level 13 cannot read a file that has two operator's keys.
+    let may_have_two = !now.is_founded || now.settings.level() >= Level(14);
+    let add_keys = |pool: &mut Pool| {
+        if pool.old_key.is_none() {
+            pool.old_key = Some(std::mem::replace(&mut pool.key, Key::generate()));
+            if pool.operator_key.is_some() && may_have_two {
+                pool.old_operator_key = pool.operator_key.replace(Key::generate());
+            }
+            pool.wardens.advance(now.settings.wardens());
+        }
     };
-    if pool_file.update(add_key)? {
+    if pool_file.update(add_keys)? {
         say(format!("{file} now has a new key. The old key is still valid."));
     } else {
         say(format!("{file} has a new key already."));
+    }
+    if !may_have_two {
+        say(
+            "The operator's key stays the same, since only a pool of level 14 can replace it; see `keelring upgrade`.",
+        );
     }
     say("Copy the file to every server, warden and client, and then run `keelring key retire`.");
     say(FOR_JOBS);
@@ -151,7 +162,10 @@ fn add(pool_file: &PoolFile, force: bool) -> Result<()> {
 fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
     let (pool, file, started) = (pool_file.load()?, pool_file.path.display(), Instant::now());
     pool.expect_operator()?;
-    Currency::of(pool_file)?;
+    let currency = Currency::of(pool_file)?;
+    if !force {
+        currency.expect_no_less_tls()?;
+    }
     if pool.old_key.is_none() {
         say(format!("{file} has no old key.\n{}", examine(&pool)?.0));
         return Ok(());
@@ -167,7 +181,11 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
             break;
         }
     }
-    pool_file.update(|now| _ = now.old_key.take_if(|old| Some(&*old) == pool.old_key.as_ref()))?;
+    pool_file.update(|now| {
+        if now.old_key == pool.old_key {
+            (now.old_key, now.old_operator_key) = (None, None);
+        }
+    })?;
     say(format!(
         "{file} now has only the new key. Copy it to every machine again: a process accepts the old \
          key until it has this file. `keelring key status` shows when no node, warden or connected \
@@ -178,6 +196,7 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
 
 /// A line for each server, and whether every node and every connected process has our newest key.
 /// If we have no old key, they must have none either, and each warden must be heard to that effect.
+/// The wardens must have our operator's key too.
 fn examine(pool: &Pool) -> Result<(String, bool)> {
     let now = admin::configuration(pool)?;
     let asked = admin::request_key_reload(pool);
@@ -208,18 +227,37 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
         };
         (format!("server {server} ({}): {finding}", now.servers[server]), is_ready)
     });
-    if is_retired {
-        // A warden that runs has sessions, so the nodes have reported its keys.
-        for (address, report) in admin::wardens(&now)? {
-            let doubt = |error| format!("warden {address} may still accept an old key: {error}");
-            findings.extend(report.err().map(|error| (doubt(error), false)));
-        }
+    for (address, answer) in admin::warden_keys(&now)? {
+        let flaw = match answer {
+            Ok(Some(theirs)) => flaw_of_warden(&now, theirs).map(String::from),
+            Err(error) if is_retired => Some(format!("may still accept an old key: {error}")),
+            // The nodes know the pool's key of a warden that runs, since it has sessions.
+            Ok(None) | Err(_) => None,
+        };
+        findings.extend(flaw.map(|flaw| (format!("warden {address} {flaw}"), false)));
     }
     if !findings.iter().any(|(_, is_ready)| !is_ready) {
         findings.extend(examine_pleaders(&now)?.map(|finding| (finding, false)));
     }
     let (lines, ready): (Vec<_>, Vec<_>) = findings.into_iter().unzip();
     Ok((lines.join("\n"), !ready.contains(&false)))
+}
+
+/// What keeps a warden from having the keys of our file.
+fn flaw_of_warden(pool: &Pool, theirs: KeyReport) -> Option<&'static str> {
+    let ours = KeyReport::from(pool.keyring().keys());
+    let is_for_jobs = pool.expect_operator().is_err();
+    if theirs.newest != ours.newest {
+        Some("has another newest key than this file")
+    } else if theirs.old.is_some() && ours.old.is_none() {
+        Some("still accepts the old key")
+    } else if theirs.operator.is_none() && (ours.operator.is_some() || is_for_jobs) {
+        Some("lacks the operator's key, and obeys everybody")
+    } else if theirs.operator != ours.operator && !is_for_jobs {
+        Some("has another operator's key than this file")
+    } else {
+        None
+    }
 }
 
 /// The wardens still know a paused client that has lost its sessions and its leases.

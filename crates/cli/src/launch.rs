@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use keelring::Pool;
 use keelring::admin::{self, Format, Geometry};
+use keelring::{Key, Pool};
 use keelring_node::local::{Scratch, die_with_this_thread, free_address};
 
 use crate::program;
@@ -33,6 +33,7 @@ impl LocalPool {
             log: Scratch::new(u64::MAX).ok(),
         };
         local.pool.name_machines();
+        local.pool.operator_key = Some(Key::generate());
         local.pool.wardens = keelring_warden::local_list()?;
         local.pool.save(local.pool_file())?;
         for server in 0..servers {
@@ -68,9 +69,11 @@ impl LocalPool {
 
     /// Gives the nodes and the warden the keys of the user's copy of the pool file.
     pub fn follow_keys(&mut self, copy: &Pool) -> Result<()> {
-        let has_changed = (&copy.key, &copy.old_key) != (&self.pool.key, &self.pool.old_key);
-        if has_changed && self.is_described_by(copy) {
-            (self.pool.key, self.pool.old_key) = (copy.key.clone(), copy.old_key.clone());
+        if copy.keyring().keys() != self.pool.keyring().keys() && self.is_described_by(copy) {
+            let Pool { key, old_key, operator_key, old_operator_key, tls, .. } = copy.clone();
+            let own = &mut self.pool;
+            (own.key, own.old_key, own.tls) = (key, old_key, tls);
+            (own.operator_key, own.old_operator_key) = (operator_key, old_operator_key);
             self.pool.save(self.pool_file())?;
         }
         Ok(())

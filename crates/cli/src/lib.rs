@@ -5,6 +5,7 @@
 
 mod audit;
 mod doctor;
+mod drains;
 mod evict;
 mod flags;
 mod format;

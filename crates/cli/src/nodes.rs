@@ -3,9 +3,23 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
-use keelring::{Pool, admin};
+use keelring::admin::{self, Configuration};
+use keelring::{Error, Pool};
 
 use crate::parallel::at_once;
+
+/// A pool without the servers that were silent just `now`, so that a command does not wait for them again.
+pub fn answering(pool: &Pool, now: &Configuration) -> Pool {
+    let mut pool = pool.clone();
+    for error in &now.missed {
+        if let Error::NoAnswer { server, address, .. } = error
+            && pool.address(*server) == Some(address)
+        {
+            pool.servers[*server].clear();
+        }
+    }
+    pool
+}
 
 /// Fails if two of the pool's addresses lead to one memory node. A node draws a random number at
 /// each start, which tells it from every other. Servers that do not answer are passed over.

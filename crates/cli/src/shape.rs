@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use keelring::Pool;
-use keelring::admin::{self, Geometry};
+use keelring::admin::{self, Geometry, Recollection};
 
 use crate::parallel::at_once;
 
@@ -48,7 +48,7 @@ pub struct Shape {
 pub enum Reference {
     /// On this server, which stays as it is.
     Kept(usize, Geometry),
-    /// On a server that is formatted too.
+    /// On a server that is formatted too, or in the wardens' record of one.
     Replaced(Geometry),
     /// No server can be read.
     Unknown,
@@ -84,16 +84,17 @@ impl Shape {
         Ok(geometry)
     }
 
-    /// Fails if a format would put defaults in the place of settings that the pool has had.
-    pub fn expect_settings(&self, pool: &Pool, reference: Reference) -> Result<()> {
-        let is_stated = self.lease_s.is_some() && self.seats.is_some();
-        let is_known = is_stated || !matches!(reference, Reference::Unknown);
-        ensure!(
-            is_known || !admin::run(pool, async |operator| operator.has_formats().await)?,
-            "no server shows the pool's settings any more; give both --lease-s and --seats, and \
-             --quarantine-s if the pool had one. The log of the wardens' leader has them for each blank server"
-        );
-        Ok(())
+    /// The settings that the wardens recall, for a format of `server` while no server shows them. Fails if
+    /// that format would put defaults in the place of settings that the pool has had.
+    pub fn recall(&self, pool: &Pool, server: usize) -> Result<Reference> {
+        match admin::run(pool, async |operator| operator.last_format(server).await)? {
+            Recollection::Had(geometry) => Ok(Reference::Replaced(geometry)),
+            Recollection::Untold if self.lease_s.is_none() || self.seats.is_none() => bail!(
+                "no server shows the pool's settings any more; give both --lease-s and --seats, and \
+                 --quarantine-s if the pool had one. The log of the wardens' leader has them for each blank server"
+            ),
+            Recollection::Untold | Recollection::NeverFormatted => Ok(Reference::Unknown),
+        }
     }
 
     /// Fails if a flag asks for something else than a server has, which is not to be formatted.

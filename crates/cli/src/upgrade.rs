@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelring::parts::PoolReach;
-use keelring::{Pool, admin};
+use keelring::{Error, Key, Pool, Unusable, admin};
 use keelring_upgrade::{Log, Options, Unindexed, Upgraded, fetch_log, upgrade};
 use keelring_warden::WardenList;
 
@@ -53,7 +53,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     args.pool.load()?.expect_operator()?;
     let now = args.pool.configuration()?;
-    if crate::levels::can_rise(&now) {
+    // A server that is converted late would keep the level from rising.
+    let is_old = |it: &Error| {
+        matches!(
+            it,
+            Error::Unusable { reason: Unusable::Version(11 | 12) | Unusable::Upgrading, .. }
+        )
+    };
+    if crate::levels::can_rise(&now) && !now.missed.iter().any(is_old) {
         return crate::levels::raise(&now);
     }
     let copies = args.logs.iter().map(|dir| read_logs(dir)).collect::<Result<Vec<_>>>()?.concat();
@@ -94,8 +101,12 @@ fn write_list(file: &PoolFile, given: Vec<String>) -> Result<()> {
     );
     pool.wardens = list.clone();
     pool.check()?;
-    file.update(|pool| pool.wardens = list)?;
-    say(format!("{path} now lists the wardens"));
+    // The wardens need this file anyway, and the clients keep theirs, which then cannot change the pool.
+    file.update(|pool| {
+        pool.wardens = list;
+        pool.operator_key.get_or_insert_with(Key::generate);
+    })?;
+    say(format!("{path} now lists the wardens, and has the operator's key"));
     Ok(())
 }
 

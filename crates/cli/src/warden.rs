@@ -54,8 +54,6 @@ pub fn run(args: Args) -> Result<()> {
     pool.expect_operator()?;
     let warden = Arc::new(Warden::start(&pool, Options::default())?);
     check_admission(&pool)?;
-    let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
-    let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
     let place =
         Place { dir: args.dir, state: None, listen: args.listen, advertise: args.advertise };
     let enrolled = match enrol(warden.clone(), &place) {
@@ -69,6 +67,9 @@ pub fn run(args: Args) -> Result<()> {
         }
         outcome => Some(outcome?),
     };
+    // The first look at a large pool takes a while, for which the other wardens must not wait.
+    let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
+    let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
     let first_line = format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default());
     announce(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))))?;
     let (stop, stopped) = mpsc::channel::<()>();

@@ -1,6 +1,7 @@
 //! Working out each old server's plan. This changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keelring_protocol::Fault;
 use keelring_protocol::admin::ChangeError;
@@ -14,7 +15,7 @@ use crate::old::region::Region;
 use crate::old::table::SlotState;
 use crate::old::types::GroupState;
 use crate::plan::{Draft, Plan};
-use crate::survey::{Member, Survey};
+use crate::survey::{Member, Stage, Survey};
 use crate::{AT_ONCE, Options, convert, on_each};
 
 /// What an old server holds.
@@ -27,7 +28,7 @@ struct Stock {
 }
 
 impl Stock {
-    async fn take(region: Region, options: &Options) -> Result<Stock, Fault> {
+    async fn take(region: Region, lease: Option<Duration>) -> Result<Stock, Fault> {
         let kept = Kept::read(&region, region.settled_table().await?, drop).await?;
         let (mut entries, mut shares, mut mark, mut extent) = Default::default();
         if region.header.version == 7 {
@@ -40,7 +41,7 @@ impl Stock {
             share.word.is_damaged |= kept.damaged.contains(&share.place);
         }
         let geometry =
-            convert::chosen_geometry(region.header.geometry, region.header.version, options.lease);
+            convert::chosen_geometry(region.header.geometry, region.header.version, lease);
         let (header, marks) = (region.header, BTreeMap::new());
         let plan = Plan { header, geometry, table: Vec::new(), extent, shares, marks, pool: None };
         Ok(Stock { draft: Draft { plan, table: kept.table }, entries, mark, doubled: kept.doubled })
@@ -64,8 +65,9 @@ pub(crate) async fn plans(
         ));
     }
     let old = survey.members.iter().filter(|it| it.old().is_some());
+    let lease = options.lease.or_else(|| shared_lease(survey));
     let stocks =
-        on_each(old.clone(), AT_ONCE, async |it| Stock::take(it.region().await?, options).await)
+        on_each(old.clone(), AT_ONCE, async |it| Stock::take(it.region().await?, lease).await)
             .await?;
     if let Some((member, page)) =
         old.clone().zip(&stocks).find_map(|(it, stock)| Some((it, stock.doubled?)))
@@ -94,6 +96,13 @@ pub(crate) async fn plans(
         (server, Plan { table: Plan::pack(&table), pool: pool.clone(), ..plan })
     };
     Ok(drafts.into_iter().map(finish).collect())
+}
+
+/// The lease of the servers that are upgraded already, if they all have the same.
+fn shared_lease(survey: &Survey) -> Option<Duration> {
+    let done = survey.members.iter().filter(|it| matches!(it.stage, Stage::Done(_)));
+    let leases = BTreeSet::from_iter(done.map(|it| it.header.geometry.lease));
+    leases.first().copied().filter(|_| leases.len() == 1)
 }
 
 fn describe(

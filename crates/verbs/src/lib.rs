@@ -45,6 +45,7 @@ pub mod link;
 #[doc(hidden)]
 pub mod log_queue;
 pub mod memory;
+mod own_address;
 #[doc(hidden)]
 pub mod planted;
 mod rdma_device;
@@ -70,6 +71,8 @@ pub use handshake::{
     report::{NodeReport, RestoreGuard},
 };
 pub use level::Level;
+#[doc(hidden)]
+pub use own_address::is_own_address;
 pub use rdma_device::RdmaDevice;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Lifetime, Pending, SHORTAGE_MAX,

@@ -51,6 +51,7 @@ impl Running {
             pool.servers.push(node.address().to_string());
             nodes.push(Some(node));
         }
+        pool.operator_key = Some(keelring::Key::generate());
         pool.wardens = keelring_warden::local_list()?;
         let warden = keelring_warden::start_local(&pool, &folder.path().join("warden"));
         let warden = Some(warden.map_err(std::io::Error::other)?);

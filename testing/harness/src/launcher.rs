@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use keelring::{Pool, Transport};
+use keelring::{Key, Pool, Transport};
 use keelring_node::local::{PAGE_ROOM, Scratch, free_address};
 use keelring_protocol::council::WardenList;
 
@@ -32,6 +32,7 @@ impl Site {
         let addresses = (0..servers).map(|_| free_address(hosts.next()));
         let mut pool = Pool::new(name, addresses.collect::<Result<_, _>>()?);
         pool.transport = transport;
+        pool.operator_key = Some(Key::generate());
         pool.tls = std::env::var("KEELRING_TEST_TLS").ok().map(|it| it.parse()).transpose()?;
         let mut site = Site { pool, scratch: Scratch::new(bytes + PAGE_ROOM)? };
         (0..servers).try_for_each(|at| site.scratch.allow_region(&format!("server-{at}")))?;

@@ -2,34 +2,34 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::admin::{self, GroupRecord, WardenReport};
-use keelring::{ConnectError, Pool};
+use keelring::ConnectError;
+use keelring::admin::{self, Configuration, GroupRecord, WardenReport};
 
 use super::Report;
 
 /// So long may an election or a cold start take.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 
-pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
-    let (began, first) = (Instant::now(), look(pool)?);
+pub(super) fn examine(now: &Configuration) -> keelring::Result<Report> {
+    let (began, first) = (Instant::now(), look(now)?);
     if first.failures == 0 {
         return Ok(first);
     }
     loop {
         std::thread::sleep(SETTLING_TIME / 16);
-        let report = look(pool)?;
+        let report = look(now)?;
         if report.failures == 0 {
             // A new leader has yet to hear from the others.
             std::thread::sleep(SETTLING_TIME / 2);
-            return look(pool);
+            return look(now);
         } else if began.elapsed() > SETTLING_TIME {
             return Ok(report);
         }
     }
 }
 
-fn look(pool: &Pool) -> keelring::Result<Report> {
-    let mut report = Report::new("the wardens".into());
+fn look(now: &Configuration) -> keelring::Result<Report> {
+    let (mut report, pool) = (Report::new("the wardens".into()), &now.pool);
     let wardens = admin::wardens(pool)?;
     let standings = wardens.iter().find_map(|(_, said)| match said {
         Ok(WardenReport::Leads(standings)) => Some(standings),
@@ -64,7 +64,7 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
             };
             let up = standings.iter().filter(|it| it.is_up && is_ready(&it.address)).count();
             report.judge_voters(up, standings.len());
-            if let Err(error) = report.judge_groups(pool) {
+            if let Err(error) = report.judge_groups(now) {
                 report.fail(format!("the leader does not say how the groups are: {error}"));
             }
         }
@@ -82,7 +82,8 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
 
 impl Report {
     /// A member may be running behind a silent server, so only an operator can say that its job is dead.
-    fn judge_groups(&mut self, pool: &Pool) -> keelring::Result<()> {
+    fn judge_groups(&mut self, now: &Configuration) -> keelring::Result<()> {
+        let pool = &now.pool;
         let admin::Troubles { wait, forgotten_loss, .. } = admin::troubles(pool)?;
         if let Some(server) = forgotten_loss {
             let finding = format!(
@@ -97,9 +98,8 @@ impl Report {
             return Ok(());
         }
         // Only committed maps are stored, so a current log has whatever was read before.
-        if admin::configuration(pool)?.settings.revision()
-            > admin::decided_settings(pool)?.revision()
-        {
+        let decided = admin::run(pool, async |operator| operator.decided().await)?;
+        if now.settings.revision() > decided.revision() {
             self.fail(
                 "a server has a newer map than the leader, so the wardens' disks have gone back: \
                  let the leader reach every server, and run `keelring recover`"

@@ -81,6 +81,11 @@ impl<'a> Poller<'a> {
         }
     }
 
+    /// Closes its files until the next look.
+    pub fn hang_up(&mut self) {
+        self.observer = None;
+    }
+
     /// This follows a snapshot.
     fn probe(&mut self) -> keelring::Result<Probe> {
         let servers = self.pool.numbers().count();

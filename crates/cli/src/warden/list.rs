@@ -1,10 +1,26 @@
 //! `keelring warden add`, `move` and `remove` change the list of wardens.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use std::io::ErrorKind::ConnectionRefused;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use keelring::{ConnectError, admin};
 use keelring_warden::{WardenList, change_list};
 
 use crate::flags::PoolFile;
 use crate::output::say;
+use crate::parallel::at_once;
+
+/// How long a machine gets to say that nothing listens at a warden's port.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Statement {
+    /// State that the silent wardens are stopped. If most are only paused or cut off, they go on deciding, and that is lost
+    #[arg(long)]
+    stopped: bool,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -29,6 +45,8 @@ pub enum Action {
         /// Its new HOST:PORT
         #[arg(value_name = "NEW")]
         new: String,
+        #[command(flatten)]
+        statement: Statement,
     },
     /// Let the wardens go on without some that are dead
     #[command(
@@ -40,6 +58,8 @@ pub enum Action {
         /// The wardens, as `keelring doctor` names them
         #[arg(value_name = "ADDRESS", required = true)]
         addresses: Vec<String>,
+        #[command(flatten)]
+        statement: Statement,
         /// Scripts may still give this flag, which did without the servers.
         #[arg(long, hide = true)]
         force: bool,
@@ -47,10 +67,14 @@ pub enum Action {
 }
 
 pub fn run(action: Action) -> Result<()> {
-    let (file, leaving, joining) = match action {
-        Action::Add { pool, addresses } => (pool, Vec::new(), addresses),
-        Action::Move { pool, old, new } => (pool, vec![old], vec![new]),
-        Action::Remove { pool, addresses, .. } => (pool, addresses, Vec::new()),
+    let (file, leaving, joining, are_stopped) = match action {
+        Action::Add { pool, addresses } => (pool, Vec::new(), addresses, false),
+        Action::Move { pool, old, new, statement } => {
+            (pool, vec![old], vec![new], statement.stopped)
+        }
+        Action::Remove { pool, addresses, statement, .. } => {
+            (pool, addresses, Vec::new(), statement.stopped)
+        }
     };
     file.load()?.expect_operator()?;
     let pool = file.current()?;
@@ -60,6 +84,25 @@ pub fn run(action: Action) -> Result<()> {
     for address in &joining {
         ensure!(!pool.servers.contains(address), "{address} is a server; choose another port");
         ensure!(!leaving.contains(address), "the old and the new address are the same");
+    }
+    // Any one warden that takes the list passes it on, so none is told unless all would obey.
+    if let Some(why) = admin::objection(&pool)? {
+        bail!(why);
+    }
+    let wardens = admin::wardens(&pool)?;
+    // Another pool's warden may have got the address of one that is leaving.
+    for (address, said) in wardens.iter().filter(|it| !leaving.contains(&it.0)) {
+        ensure!(
+            *said != Err(ConnectError::WrongKey),
+            "the warden at {address} has another key than this pool file; give both the current file"
+        );
+    }
+    let silent = Vec::from_iter(wardens.iter().filter(|it| it.1.is_err()).map(|it| &*it.0));
+    if !leaving.is_empty() && !are_stopped {
+        expect_no_hidden_majority(&silent, wardens.len())?;
+    }
+    for address in leaving.iter().filter(|it| wardens.iter().all(|(listed, _)| listed != *it)) {
+        eprintln!("warning: {address} is not among the present wardens");
     }
     let list = change_list(pool, &leaving, &joining)??;
     let path = file.path.display();
@@ -71,5 +114,34 @@ pub fn run(action: Action) -> Result<()> {
          Start any that do not run with this file, and see `keelring doctor`. Clients need no new file.",
         Vec::from_iter(list.addresses).join(", ")
     ));
+    if silent.len() == wardens.len() {
+        say("No warden has answered, so only this file has the change. Start the wardens with it.");
+    }
     Ok(())
+}
+
+/// Fails if enough of the `listed` wardens may be running out of our sight to go on deciding under the old list.
+/// A pool's only warden has the only log, so it cannot be left behind unawares.
+fn expect_no_hidden_majority(silent: &[&str], listed: usize) -> Result<()> {
+    if listed == 1 || 2 * silent.len() <= listed {
+        return Ok(());
+    }
+    let unknown = at_once(silent, |&address| (!is_closed(address)).then_some(address));
+    let unknown = Vec::from_iter(unknown.into_iter().flatten());
+    ensure!(
+        2 * unknown.len() <= listed,
+        "the wardens at {} may be only paused or cut off. They would go on deciding, and those decisions would be \
+         lost. Stop them or switch their machines off, and then add --stopped",
+        unknown.join(", ")
+    );
+    Ok(())
+}
+
+/// Whether the machine at this address says that nothing listens there.
+fn is_closed(address: &str) -> bool {
+    let is_refused = |at| {
+        TcpStream::connect_timeout(&at, REFUSAL_TIME)
+            .is_err_and(|it| it.kind() == ConnectionRefused)
+    };
+    address.to_socket_addrs().is_ok_and(|mut all| all.all(is_refused))
 }

@@ -82,7 +82,7 @@ fn a_region_that_came_up_blank() {
     cluster.restart(0).expect_err("a node has started on a copy");
     fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
-    all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format --server N`");
+    all_refuse(&cluster, &cluster.pool_file(), "stays blank, `keelring format --server N`");
     format(&cluster.pool_file(), "format --server 0 --seats 16 --lease-s 30");
 
     // An idle client learns of an outage from its next renewal. Until then promise 5 lets it hand

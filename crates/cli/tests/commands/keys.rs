@@ -1,10 +1,40 @@
 //! What `key status` learns from the wardens, and what a job's pool file can do.
 
-use keelring::Pool;
+use std::path::{Path, PathBuf};
+
+use keelring::{Key, Pool, admin};
+use keelring_harness::free_address;
+use keelring_lab::workload::PoolSpec;
 
 use crate::fixture::{
-    Holder, cluster, command, eventually, fails, governed, json, spec, start, succeeds,
+    Holder, cluster, command, eventually, fails, governed, json, spec, start, succeeds, warden,
 };
+
+/// A copy of the pool file, with a change.
+fn variant(file: &Path, name: &str, change: impl FnOnce(&mut Pool)) -> PathBuf {
+    let (mut pool, copy) = (Pool::load(file).unwrap(), file.with_file_name(name));
+    change(&mut pool);
+    pool.save(&copy).unwrap();
+    copy
+}
+
+/// The pool file as it was before the pool had an operator's key.
+fn former(file: &Path) -> PathBuf {
+    variant(file, "former.toml", |it| it.operator_key = None)
+}
+
+#[track_caller]
+fn until_it_succeeds(file: &Path, line: &str) {
+    eventually(|| command(file, line).output().unwrap().status.success().then_some(()));
+}
+
+/// Waits until each warden has read this file's keys.
+#[track_caller]
+fn await_wardens_keys(file: &Path) {
+    let pool = Pool::load(file).unwrap();
+    let keys = Ok(Some(pool.keyring().keys().into()));
+    eventually(|| admin::warden_keys(&pool).unwrap().iter().all(|it| it.1 == keys).then_some(()));
+}
 
 #[test]
 fn a_paused_client_that_has_lost_its_lease_still_shows_its_old_key() {
@@ -34,8 +64,8 @@ fn a_paused_client_that_has_lost_its_lease_still_shows_its_old_key() {
 fn a_jobs_file_uses_the_pool_and_changes_nothing() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();
-    let [jobs, former, log] = ["jobs.toml", "former.toml", "log"].map(|it| file.with_file_name(it));
-    std::fs::copy(&file, &former).unwrap();
+    let ([jobs, log], former) =
+        (["jobs.toml", "log"].map(|it| file.with_file_name(it)), former(&file));
     for _ in 0..2 {
         succeeds(&file, &format!("key for-jobs {}", jobs.display()));
     }
@@ -91,11 +121,8 @@ fn a_jobs_file_uses_the_pool_and_changes_nothing() {
 fn a_refused_command_has_changed_nothing() {
     let cluster = governed(&spec(2));
     let file = cluster.pool_file();
-    let [jobs, former] = ["jobs.toml", "former.toml"].map(|it| file.with_file_name(it));
-    std::fs::copy(&file, &former).unwrap();
+    let (jobs, former) = (file.with_file_name("jobs.toml"), former(&file));
     succeeds(&file, &format!("key for-jobs {}", jobs.display()));
-    let unsetting = || command(&former, "limit --unset").output().unwrap().status;
-    eventually(|| (!unsetting().success()).then_some(()));
     succeeds(&file, "server drain 1");
     let holder = Holder::new(&Pool::load(&jobs).unwrap(), "job", 1);
     let mut page = holder.client.grab_within(crate::fixture::TIMEOUT).unwrap();
@@ -129,7 +156,7 @@ fn no_command_on_keys_takes_a_file_that_has_missed_a_change() {
     let file = cluster.pool_file();
     let [first, both, rival] = ["first", "both", "rival"].map(|it| file.with_file_name(it));
     let for_jobs = format!("key for-jobs {}", file.with_file_name("jobs.toml").display());
-    let refuse = |stale: &std::path::Path, lines: &[&str]| {
+    let refuse = |stale: &Path, lines: &[&str]| {
         let before = std::fs::read(stale).unwrap();
         lines.iter().for_each(|line| fails(stale, line, "is out of date"));
         assert_eq!(std::fs::read(stale).unwrap(), before);
@@ -170,4 +197,121 @@ fn the_file_for_jobs_of_another_pool_of_the_same_name_is_not_replaced() {
     other.save_new(&jobs).unwrap();
     fails(&file, &format!("key for-jobs {}", jobs.display()), "choose another name");
     assert_eq!(Pool::load(&jobs).unwrap().id, other.id);
+}
+
+#[test]
+fn no_command_changes_the_pool_with_a_jobs_an_outdated_or_another_pools_file() {
+    let cluster = governed(&PoolSpec { lease_s: Some(30), ..spec(3) });
+    let file = cluster.pool_file();
+    let retired = variant(&file, "retired.toml", |_| {});
+    let leaked = Pool::load(&file).unwrap().operator_key;
+    succeeds(&file, "key add");
+    // The operator is obeyed whether or not the wardens have read the new file yet.
+    succeeds(&file, "server drain 2");
+    succeeds(&file, "key retire --wait-s 30");
+    until_it_succeeds(&file, "key status");
+    let jobs = variant(&file, "jobs.toml", |it| *it = it.for_jobs());
+    let leaked = variant(&file, "leaked.toml", |it| it.operator_key = leaked);
+    let other = variant(&file, "other.toml", |it| {
+        (it.key, it.operator_key) = (Key::generate(), Some(Key::generate()));
+        it.draw_id();
+    });
+
+    let pool = Pool::load(&file).unwrap();
+    let holder = Holder::new(&pool, "job", 1);
+    let group = holder.client.join_group("rows", std::time::Duration::from_secs(600)).unwrap();
+    let parcel = group.put(b"key", b"kept").unwrap();
+    let state = || {
+        let (map, wardens) = (admin::decided_settings(&pool).unwrap(), pool.wardens.clone());
+        let servers = map.members().map(|at| {
+            (at, map.server_state(at), map.latest_format_id(at), map.rack(at).map(String::from))
+        });
+        let rules = (map.limits().count(), map.teams().count(), map.evicted().count());
+        assert_eq!(map.wardens(), &wardens);
+        (Vec::from_iter(servers), rules, map.reservations(), map.level())
+    };
+    let [first, second] = [(); 2].map(|()| free_address(None).unwrap());
+    let lines = [
+        "format --force".into(),
+        "format --server 2 --force".into(),
+        "evict job --yes".into(),
+        "limit 4KiB".into(),
+        "limit 4KiB --client j* --together".into(),
+        "server drain 0".into(),
+        "server rack 0 east".into(),
+        "server remove 2".into(),
+        "server remove 2 --force --stopped".into(),
+        format!("server add {}", pool.servers[2]),
+        "recover --lost 1".into(),
+        "group accept-loss".into(),
+        format!("warden add {first} {second}"),
+        "key add".into(),
+        "key retire --force".into(),
+    ];
+    let (before, files) = (state(), [jobs, former(&file), leaked, retired, other]);
+    let texts = || files.each_ref().map(|it| std::fs::read(it).unwrap());
+    let texts_before = texts();
+    let (admitted, shut_out) = files.split_at(3);
+    for stale in admitted {
+        lines.iter().for_each(|line| fails(stale, line, "`operator_key`"));
+    }
+    // A command that nobody admits may wait for the wardens for 10 s.
+    std::thread::scope(|threads| {
+        for (stale, line) in shut_out.iter().flat_map(|it| lines.iter().map(move |line| (it, line)))
+        {
+            threads.spawn(move || fails(stale, line, "error"));
+        }
+    });
+    assert_eq!(state(), before);
+    assert!(texts() == texts_before);
+    let mut found = [0; 4];
+    holder.client.read_parcel(&parcel, 0, &mut found).unwrap();
+    assert_eq!(&found, b"kept");
+    assert!(admin::configuration(&pool).unwrap().missed.is_empty());
+}
+
+#[test]
+fn the_checks_fail_until_every_warden_has_the_operators_key() {
+    let cluster = cluster(&PoolSpec { wardens: 3, ..spec(1) });
+    let file = cluster.pool_file();
+    let (ours, lagging) =
+        (former(&file), variant(&file, "lagging.toml", |it| it.operator_key = None));
+    let _wardens = [&ours, &ours, &lagging].map(|it| warden(it));
+    fails(&ours, "doctor", "run `keelring key for-jobs jobs.toml`");
+    let jobs = file.with_file_name("jobs.toml");
+    succeeds(&ours, &format!("key for-jobs {}", jobs.display()));
+    for file in [&ours, &jobs] {
+        fails(file, "key status", "lacks the operator's key");
+        fails(file, "doctor", "have no operator's key");
+    }
+    std::fs::copy(&ours, &lagging).unwrap();
+    await_wardens_keys(&ours);
+    until_it_succeeds(&jobs, "key status");
+    until_it_succeeds(&ours, "doctor");
+    fails(&file, "key status", "has another operator's key");
+}
+
+#[test]
+fn a_warden_without_the_operators_key_brings_no_list_with_it() {
+    let cluster = cluster(&spec(1));
+    let (file, listed) = (cluster.pool_file(), cluster.pool().wardens.clone());
+    let former = former(&file);
+    let [second, third] = [(); 2].map(|()| free_address(None).unwrap());
+    let said = succeeds(&former, &format!("warden add {second} {third}"));
+    assert!(said.contains("No warden has answered"), "{said}");
+    let _first = warden(&file);
+    until_it_succeeds(&file, "limit 111");
+    let _others =
+        [&second, &third].map(|it| start(command(&former, &format!("warden --advertise {it}"))));
+    // Each has shown its list to the first warden once it objects to that one's, or has a leader.
+    let has_met_all = |report: &admin::WardenReport| match report {
+        admin::WardenReport::Waits(why) => why.contains("has another list"),
+        _ => true,
+    };
+    eventually(|| {
+        let all = admin::wardens(&Pool::load(&former).unwrap()).unwrap();
+        all.iter().all(|it| it.1.as_ref().is_ok_and(has_met_all)).then_some(())
+    });
+    let wanted = keelring_warden::change_list(cluster.pool().clone(), &[], &[]);
+    assert_eq!(wanted.unwrap(), Ok(listed));
 }

@@ -70,9 +70,7 @@ fn a_repeated_format_never_resets_the_pools_settings() {
         std::fs::remove_file(cluster.region(server)).unwrap();
         cluster.restart(server).unwrap();
     }
-    for flags in ["--seats 16", "--seats 16 --server 1"] {
-        fails(&file, &format!("format --pages 1024 {flags}"), "give both --lease-s and --seats");
-    }
-    succeeds(&file, "format --pages 1024 --seats 16 --lease-s 7");
+    // Only the wardens know the settings now.
+    succeeds(&file, "format --pages 1024");
     assert_eq!(settings(&cluster), [(7, 16); 2]);
 }

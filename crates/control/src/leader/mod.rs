@@ -240,6 +240,9 @@ impl Office for Leader {
                     self.leadership.confirm().await.map(Ok)?
                 }
                 Some(Request::Commit(order)) => self.obey(*order).await?,
+                Some(Request::LastGeometry(server)) => {
+                    return Ok(encode(&Ok::<_, String>(self.leadership.state().geometry(server))));
+                }
                 Some(Request::Unreached) => return Ok(encode(&self.unreached())),
                 Some(Request::Greet(server)) => return Ok(encode(&self.greet(server).await)),
 

@@ -57,9 +57,10 @@ pub use formats::{check_format, check_formats, format, format_all};
 pub use levels::{Levels, levels, raise_level};
 #[doc(hidden)]
 pub use {
+    keelring_protocol::admin::Recollection,
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},
-    keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
-    wardens::{objection, pleaded_seats, stale_keys, wardens},
+    keelring_protocol::council::{KeyReport, Report as WardenReport, Standing as WardenStanding},
+    wardens::{objection, pleaded_seats, stale_keys, warden_keys, wardens},
 };
 
 #[cfg(doc)]

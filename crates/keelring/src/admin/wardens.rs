@@ -1,7 +1,7 @@
 //! Looks at a pool's wardens.
 
 use keelring_protocol::council::pleas::PleadedSeat;
-use keelring_protocol::council::{Report, decode, encode};
+use keelring_protocol::council::{KeyReport, Report, decode, encode};
 use keelring_protocol::map::{ImportPiece, ImportReply, Request};
 
 use super::blocking::on_event_loop;
@@ -12,6 +12,15 @@ use crate::{ConnectError, Pool, Result};
 pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).reports().await)
+}
+
+/// A warden's address, and its keys if it answers and has level 14.
+pub type WardenKeys = (String, Result<Option<KeyReport>, ConnectError>);
+
+/// The keys of each warden that the pool lists.
+pub fn warden_keys(pool: &Pool) -> Result<Vec<WardenKeys>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).keys().await)
 }
 
 /// The seats whose clients do not renew their leases, and keep them by pleading. Each warden names those that it knows of.

@@ -43,8 +43,8 @@ pub enum Invalid {
     NoWarden,
     /// A server cannot be removed yet.
     #[error(
-        "{clients} clients still use the server; wait for them to return its pages, or evict \
-         them, and keep a warden running for those that have died"
+        "{clients} clients still use the server; they leave it once its parcels have moved and they \
+         have returned its pages. Keep a warden running for those that have died"
     )]
     ServerInUse {
         /// How many clients have a seat there.

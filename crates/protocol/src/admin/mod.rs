@@ -27,7 +27,7 @@ pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use census::Census;
 pub use error::ChangeError;
 pub use format::Format;
-pub use operator::Operator;
+pub use operator::{Operator, Recollection};
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, refresh, snapshot};
 pub use speed::{Speed, measure};

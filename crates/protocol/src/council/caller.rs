@@ -10,11 +10,12 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{ConnectError, Pending};
+use serde::de::DeserializeOwned;
 
 use super::pleas::PleadedSeat;
 use super::{
-    PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode, encode,
-    stored_lists, within,
+    KeyReport, PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode,
+    encode, stored_lists, within,
 };
 use crate::{Fault, Unusable};
 
@@ -124,6 +125,15 @@ impl Caller {
         answers.map(|(address, level)| (address, level.map(keelring_verbs::Level))).collect()
     }
 
+    /// Each warden's keys. One of level 13 answers without them.
+    pub async fn keys(&self) -> Vec<(String, Result<Option<KeyReport>, ConnectError>)> {
+        let ask = async |address: String| {
+            let keys = question(&*self.reach, &address, &Request::Keys).await;
+            (address, keys)
+        };
+        join_all(self.addresses().await.into_iter().map(ask)).await
+    }
+
     /// The addresses of the clients that any warden knows to have connected with stale keys.
     pub async fn stale_keys(&self) -> BTreeSet<std::net::IpAddr> {
         self.ask_each::<Vec<_>>(&Request::StaleKeys)
@@ -151,14 +161,13 @@ impl Caller {
     }
 
     /// Each warden's address, and its answer unless it is silent.
-    async fn ask_each<T: serde::de::DeserializeOwned>(
+    async fn ask_each<T: DeserializeOwned>(
         &self,
         request: &Request<'_>,
     ) -> Vec<(String, Option<T>)> {
-        let (reach, request) = (&*self.reach, encode(request));
         let ask = async |address: String| {
-            let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(&address, &request)).await;
-            (address, reply.and_then(|reply| decode(&reply.ok()?)?))
+            let answer = question(&*self.reach, &address, request).await;
+            (address, answer.ok().flatten())
         };
         join_all(self.addresses().await.into_iter().map(ask)).await
     }
@@ -265,10 +274,22 @@ impl Caller {
     }
 }
 
-/// What the warden at this address says of itself. A first connection takes three round trips.
+/// What the warden at this address says of itself.
 async fn report(reach: &dyn Reach, address: &str) -> Result<Report, ConnectError> {
-    let request = encode(&Request::Report);
+    question(reach, address, &Request::Report).await?.ok_or_else(no_answer)
+}
+
+/// One warden's answer, or `None` if it refuses. A first connection takes three round trips.
+pub(super) async fn question<T: DeserializeOwned>(
+    reach: &dyn Reach,
+    address: &str,
+    request: &Request<'_>,
+) -> Result<Option<T>, ConnectError> {
+    let request = encode(request);
     let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await;
-    let report = reply.transpose()?.and_then(|reply| decode(&reply)?);
-    report.ok_or_else(|| ConnectError::Unreachable("it gives no answer".into()))
+    reply.transpose()?.and_then(|reply| decode(&reply)).ok_or_else(no_answer)
+}
+
+fn no_answer() -> ConnectError {
+    ConnectError::Unreachable("it gives no answer".into())
 }

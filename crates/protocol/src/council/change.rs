@@ -11,7 +11,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
-use super::{PATIENCE, Reach, Request, WardenList, decode, encode, within};
+use super::caller::question;
+use super::{PATIENCE, Reach, Report, Request, WardenList, within};
 
 /// Why the list stays as it was.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +31,9 @@ pub enum NotChanged {
         "somebody else has changed the wardens meanwhile; see `keelring doctor`, and run this again"
     )]
     Contested,
+    /// A warden has refused the new list.
+    #[error("this pool file lacks the wardens' `operator_key`; use a copy of their file")]
+    Refused,
 }
 
 /// The lists in most servers' maps, or in those that can be read in time, and last the pool file's.
@@ -52,7 +56,7 @@ pub async fn stored_lists(reach: &dyn Reach, patience: Duration) -> Vec<WardenLi
 pub async fn all_lists(reach: &dyn Reach) -> Vec<WardenList> {
     let stored = stored_lists(reach, 3 * PATIENCE).await;
     let named = stored.iter().flat_map(|it| &it.addresses).collect();
-    [tell(reach, named, &WardenList::default()).await, stored].concat()
+    tell(reach, named, &WardenList::default()).await.into_iter().flatten().chain(stored).collect()
 }
 
 /// Puts the wardens that are `joining` in the place of those that are `leaving`, which must be dead. Gives the new
@@ -73,9 +77,9 @@ pub async fn change(
     let is_new = addresses != before.addresses || lists.iter().any(is_rival);
     let list = WardenList { epoch: before.epoch + u64::from(is_new), addresses };
     list.check().map_err(NotChanged::Invalid)?;
-    // Once a move has finished, no list has the old address.
-    let is_moved = !joining.is_empty() && list.addresses == before.addresses;
-    if let Some(address) = leaving.iter().find(|it| !is_known(it) && !is_moved) {
+    // Once a move or a removal has finished, no list has the old address. The first list has seen neither.
+    let is_repeat = list.addresses == before.addresses && before.epoch > 0;
+    if let Some(address) = leaving.iter().find(|it| !is_known(it) && !is_repeat) {
         return Err(NotChanged::Unknown(address.clone()));
     }
     let (count, count_before) = (list.addresses.len(), before.addresses.len());
@@ -97,26 +101,25 @@ pub async fn change(
     if !flaw.is_empty() {
         return Err(NotChanged::Invalid(flaw));
     }
-    let request = encode(&Request::Report);
     let asked = leaving.iter().map(async |address| {
-        within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request))
-            .await?
-            .ok()
-            .and(Some(address))
+        question::<Report>(reach, address, &Request::Report).await.ok().and(Some(address))
     });
     if let Some(address) = join_all(asked).await.into_iter().flatten().next() {
         return Err(NotChanged::Alive(address.clone()));
     }
     // A crash here leaves some wardens with the new list, which tell the others.
     let answers = tell(reach, list.addresses.iter().collect(), &list).await;
+    let answers: Vec<_> = Option::from_iter(answers).ok_or(NotChanged::Refused)?;
     answers.iter().all(|it| *it == list).then_some(list).ok_or(NotChanged::Contested)
 }
 
-/// Tells some wardens of a list. Gives the latest list of each that answers.
-async fn tell(reach: &dyn Reach, wardens: BTreeSet<&String>, list: &WardenList) -> Vec<WardenList> {
-    let request = encode(&Request::List(list.clone()));
-    let ask = async |address: &String| -> Option<WardenList> {
-        decode(&within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await?.ok()?)?
-    };
-    join_all(wardens.into_iter().map(ask)).await.into_iter().flatten().collect()
+/// Tells some wardens of a list. Gives the latest list of each that answers, or `None` for a refusal.
+async fn tell(
+    reach: &dyn Reach,
+    wardens: BTreeSet<&String>,
+    list: &WardenList,
+) -> Vec<Option<WardenList>> {
+    let request = Request::List(list.clone());
+    let asked = wardens.into_iter().map(|address| question(reach, address, &request));
+    join_all(asked).await.into_iter().flatten().collect()
 }

@@ -3,6 +3,7 @@
 
 mod caller;
 mod change;
+mod keys;
 mod list;
 pub mod pleas;
 mod probe;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Unanswered};
 pub use change::{NotChanged, all_lists, change, stored_lists};
+pub use keys::KeyReport;
 pub use list::{WardenList, is_host};
 pub use probe::{Probe, SAMPLE_LEN};
 
@@ -165,6 +167,8 @@ pub enum Request<'a> {
     Level,
     /// Asks for the addresses of the clients that connected with stale keys. Those that run then connect again.
     StaleKeys,
+    /// Asks for a [`KeyReport`]. This is of level 14, and an earlier warden refuses it.
+    Keys,
 }
 
 /// What a warden says of itself.

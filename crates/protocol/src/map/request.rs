@@ -39,6 +39,8 @@ pub enum Request {
     HasMet(usize),
     /// Asks how many pages a client of a team may have taken, for the next [`GRANT_LIFE`](super::GRANT_LIFE).
     Room(super::Wish),
+    /// Gets the geometry of a server's latest format, if it has had one, or a refusal. This is of level 14.
+    LastGeometry(usize),
 }
 
 /// What the wardens' leader needs an operator for.

@@ -24,6 +24,11 @@ impl Key {
     pub const fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
+
+    /// Tells this key from others, and gives nothing of it away.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        super::digest(self, b"fingerprint", &[], &[])
+    }
 }
 
 impl fmt::Debug for Key {
@@ -43,11 +48,13 @@ pub struct Keys {
     pub tls: Option<bool>,
     /// A warden that has this key lets only those change the pool who have it too.
     pub operator: Option<Key>,
+    /// While the keys are being changed, the operator's key that is on its way out. A warden accepts it too.
+    pub old_operator: Option<Key>,
 }
 
 impl From<Key> for Keys {
     fn from(newest: Key) -> Self {
-        Keys { newest, old: None, tls: None, operator: None }
+        Keys { newest, old: None, tls: None, operator: None, old_operator: None }
     }
 }
 

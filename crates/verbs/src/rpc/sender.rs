@@ -6,8 +6,8 @@ use std::net::IpAddr;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::Keyring;
 use crate::handshake::Terms;
+use crate::{Key, Keyring, Keys};
 
 /// The process at the other end of a connection. It is shown as `program[pid] at address`.
 #[derive(Debug)]
@@ -22,7 +22,9 @@ pub struct Sender {
 impl Sender {
     /// The first bytes that this process sends on a connection.
     pub fn introduction(terms: &Terms, keyring: &Keyring) -> Vec<u8> {
-        let proof = keyring.keys().operator.map(|key| terms.prove(&key)).unwrap_or_default();
+        // During a change, every warden has the old key, and only some may have the new one.
+        let Keys { operator, old_operator, .. } = keyring.keys();
+        let proof = old_operator.or(operator).map(|key| terms.prove(&key)).unwrap_or_default();
         let program = std::env::args_os().next().unwrap_or_default();
         let program = std::path::Path::new(&program).file_name().unwrap_or_default();
         let name = format!("{:.40}[{}]", program.to_string_lossy(), std::process::id());
@@ -42,7 +44,9 @@ impl Sender {
     }
 
     pub(super) fn is_operator(&self, terms: &Terms, keyring: &Keyring) -> bool {
-        keyring.keys().operator.is_none_or(|key| terms.accepts(&key, &self.proof))
+        let Keys { operator, old_operator, .. } = keyring.keys();
+        let is_proved = |key: Key| terms.accepts(&key, &self.proof);
+        operator.is_none_or(is_proved) || old_operator.is_some_and(is_proved)
     }
 }
 

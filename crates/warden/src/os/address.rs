@@ -1,13 +1,14 @@
 //! Which of the listed wardens a process is, and where it listens.
 
 use std::io::ErrorKind::AddrInUse;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use keelring::Pool;
 use keelring::parts::{PoolReach, run_event_loop};
 use keelring_protocol::council::{WardenList, all_lists, stored_lists};
 use keelring_protocol::planted;
+use keelring_verbs::is_own_address;
 
 use super::place::{Error, Place, TAKEOVER_WAIT};
 
@@ -77,7 +78,7 @@ fn claim(list: &WardenList, place: &Place) -> Result<(String, TcpListener), Erro
 fn socket_for(address: &str, place: &Place) -> Option<SocketAddr> {
     let (host, port) = address.rsplit_once(':')?;
     let (port, fixed) = (port.parse().ok()?, place.listen.filter(|it| it.port() != 0));
-    let own = || address.to_socket_addrs().into_iter().flatten().filter(|it| is_own(*it));
+    let own = || address.to_socket_addrs().into_iter().flatten().filter(|it| is_own_address(*it));
     let everywhere = |is_v6| match is_v6 {
         true => SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)),
         false => SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)),
@@ -101,15 +102,6 @@ fn socket_for(address: &str, place: &Place) -> Option<SocketAddr> {
         }
         (None, None) => default(),
     }
-}
-
-/// Whether this machine has the address. Some machines let a socket bind any. Connecting a UDP socket sends nothing.
-fn is_own(address: SocketAddr) -> bool {
-    let source = || {
-        let socket = UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-        socket.connect(address).and_then(|()| socket.local_addr())
-    };
-    address.ip().is_loopback() || source().is_ok_and(|it| it.ip() == address.ip())
 }
 
 #[cfg(test)]

@@ -7,6 +7,9 @@ use keelring_protocol::planted;
 use keelring_verbs::log_queue::relay_log;
 use keelring_verbs::rpc::Served;
 
+use crate::lists::Lists;
+use crate::peers::Message;
+
 /// A request that changes the pool.
 pub struct Asked {
     /// What it asks for, in words that can follow "asked to".
@@ -82,6 +85,16 @@ impl Asked {
         };
         relay_log!(target: "keelring::changes", Info, "{} asked to {}{outcome}", served.sender(), self.what);
     }
+}
+
+/// A request to serve in place of a warden's message, if that would pass on a change of the list although its sender
+/// lacks the operator's key. Such a warden still takes part, or a pool could not get its first operator's key while it runs.
+pub fn without_wanted_list(message: &[u8], served: &Served) -> Option<Vec<u8>> {
+    if served.is_operator() || planted!("any-warden-changes-the-list") {
+        return None;
+    }
+    let Message::Status(lists) = decode(message)? else { return None };
+    Some(encode(&Request::Peer(&encode(&Message::Status(Lists::decided(lists.decided))))))
 }
 
 /// Gives `None` for what any client may ask.

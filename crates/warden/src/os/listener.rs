@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_node::{HandshakeTable, Lobby, Network};
 use keelring_protocol::council::pleas::{Ends, Hello};
-use keelring_protocol::council::{Request, decode, encode};
+use keelring_protocol::council::{KeyReport, Request, decode, encode};
 use keelring_protocol::{Verdicts, planted};
 use keelring_verbs::Keyring;
 use keelring_verbs::rpc::{Received, Served};
@@ -20,7 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::changes::Asked;
+use super::changes::{Asked, without_wanted_list};
 use super::pleaders::Pleaders;
 use crate::host::{now, spawn};
 use crate::replica::Replica;
@@ -212,6 +212,12 @@ impl Listener {
             Some(Request::StaleKeys) => encode(&Some(self.pleaders.challenge())),
             Some(Request::Voters) => encode(&Some(self.verdicts.voters())),
             Some(Request::PleadedSeats) => encode(&Some(self.verdicts.pleaded_seats(now()))),
+            Some(Request::Keys) => encode(&Some(KeyReport::from(self.keyring.keys()))),
+            Some(Request::Peer(message))
+                if let Some(plain) = without_wanted_list(message, served) =>
+            {
+                self.replica.serve(&plain).await
+            }
             _ => self.replica.serve(request).await,
         };
         change.inspect(|it| it.log(served, &reply));
