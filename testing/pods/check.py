@@ -46,8 +46,8 @@ def start_pool() -> tuple[list[Pod], list[Pod], dict[str, str]]:
         [Pod(it, index, first + index) for index in range(it["spec"]["replicas"])]
         for it, first in zip(sets, (10, 20), strict=True)
     )
-    [init] = re.findall(r"keelring init .*", Path("docs/containers.md").read_text())
-    subprocess.run(["bash", "-c", f"NAMESPACE={NAMESPACE}; {init}"], cwd=SCRATCH, check=True)
+    init, for_jobs = re.findall(r"keelring (?:init|key for-jobs) .*", Path("docs/containers.md").read_text())
+    subprocess.run(["bash", "-ec", f"NAMESPACE={NAMESPACE}; {init}; {for_jobs}"], cwd=SCRATCH, check=True)
     secret = {"pool.toml": (SCRATCH / "pool.toml").read_text(), "never-restored": "1"}
     for pod in wardens + nodes:
         pod.create(secret)
@@ -82,7 +82,7 @@ def main(command: str, prometheus: str) -> None:
     prepare(command)
     nodes, wardens, secret = start_pool()
     start_prometheus(prometheus, wardens)
-    client = keelring.Client(SCRATCH / "pool.toml")
+    client = keelring.Client(SCRATCH / "jobs.toml")
     group = client.join_group("job")
     parcels = [group.put(b"%d" % number, copies=2) for number in range(60)]
     # One panel shows the teams and their limits.
@@ -104,7 +104,7 @@ def main(command: str, prometheus: str) -> None:
         pod.delete()
         pod.create(secret)
         eventually("a new pod is ready", pod.is_ready)
-    with keelring.Client(SCRATCH / "pool.toml", timeout=30) as reader:
+    with keelring.Client(SCRATCH / "jobs.toml", timeout=30) as reader:
         assert [int(reader.read_parcel(parcel)) for parcel in singles] == list(range(60))
 
     # With the other two in one rack, there is no place for a new second copy.
@@ -115,7 +115,7 @@ def main(command: str, prometheus: str) -> None:
     nodes[2].create(secret)
     eventually("the wardens format a rebooted server", nodes[2].is_ready)
     eventually("no parcel lacks a copy", lambda: query("max(keelring_parcels_lacking_a_copy)") == [0])
-    with keelring.Client(SCRATCH / "pool.toml") as reader:
+    with keelring.Client(SCRATCH / "jobs.toml") as reader:
         assert [int(reader.read_parcel(parcel)) for parcel in parcels] == list(range(60))
 
     for pod in wardens[1:]:

@@ -106,4 +106,5 @@ pub mod parts {
         os::clock::CycleCounter, os::platform::block_on, os::registry::spend_lease_ids,
         os::sync::EventCount,
     };
+    pub use keelring_verbs::is_own_address;
 }

@@ -54,6 +54,12 @@ impl Member {
         self.metric(|now| now.last_leader_contact.is_some_and(|at| at.elapsed() < PATIENCE / 2))
     }
 
+    /// The address of the leader that has called lately.
+    pub fn followed(&self) -> Option<String> {
+        let leader = self.metric(|now| now.current_leader).filter(|_| self.follows())?;
+        self.membership().get_node(&leader).cloned()
+    }
+
     /// Whether this member leads or follows.
     pub fn has_leader(&self) -> bool {
         self.leads().is_some() || self.follows()

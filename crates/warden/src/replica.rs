@@ -18,7 +18,7 @@ use keelring_verbs::Pending;
 use tokio::sync::Semaphore;
 
 use crate::disk::{File, Medium};
-use crate::host::{now, random, sleep, spawn, within};
+use crate::host::{host, now, random, sleep, spawn, within};
 use crate::leader::Leader;
 use crate::lists::Lists;
 use crate::machine::{Machine, Term, Typed};
@@ -69,6 +69,18 @@ pub struct Replica {
 /// The outcome of whichever ends first.
 async fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
     select(pin!(first), pin!(second)).await.factor_first().0
+}
+
+/// The answer of a follower's leader, unless that stops leading first.
+async fn relay(member: &Member, request: &[u8]) -> Option<Vec<u8>> {
+    let (leader, request, host) = (member.followed()?, encode(&Request::Call(request)), host());
+    let replaced = async {
+        while member.followed().as_ref() == Some(&leader) {
+            sleep(TICK).await;
+        }
+        None
+    };
+    race(replaced, async { decode(&host.reach().send(&leader, &request).await.ok()?)? }).await
 }
 
 impl Replica {
@@ -126,6 +138,9 @@ impl Replica {
                 Some(Request::EarlierLog { offset }) => self.file.read_earlier(offset).await.ok(),
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
                     self.call(bytes).await
+                }
+                Some(Request::Relay(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
+                    async { relay(run?.member()?, bytes).await }.await
                 }
                 Some(Request::Peer(bytes)) => async { run?.answer(decode(bytes)?).await }.await,
                 _ => None,

@@ -31,6 +31,7 @@ pub fn lone_node(directory: &TempDir, prefix: &[&str], script: &str) -> (Process
     let file = directory.path().join("pool.toml");
     let mut pool = Pool::new("tide", vec!["127.0.0.1:0".into()]);
     pool.wardens.addresses.insert(keelring_harness::free_address(None).unwrap());
+    pool.operator_key = Some(keelring::Key::generate());
     pool.save(&file).unwrap();
     let (node, line) = start(shell(prefix, script, &file));
     pool.servers[0] = line.replace("listening on ", "");

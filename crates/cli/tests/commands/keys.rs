@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 use keelring::{Key, Pool, admin};
 use keelring_harness::free_address;
 use keelring_lab::workload::PoolSpec;
+use keelring_protocol::council::{Request, encode};
+use keelring_protocol::map::{self, Command, Order};
+use keelring_verbs::rpc::Line;
 
 use crate::fixture::{
     Holder, cluster, command, eventually, fails, governed, json, spec, start, succeeds, warden,
@@ -262,6 +265,13 @@ fn no_command_changes_the_pool_with_a_jobs_an_outdated_or_another_pools_file() {
             threads.spawn(move || fails(stale, line, "error"));
         }
     });
+    // A follower would pass this on with its own key.
+    let (order, address) =
+        (Order { nonce: 1, command: Command::Evict { client: 1 } }, pool.wardens.addresses.first());
+    let relayed = encode(&Request::Relay(&encode(&map::Request::Commit(order.into()))));
+    let line = Line::new(address.unwrap().clone(), pool.for_jobs().keyring());
+    let reply = keelring::parts::run_event_loop(line.send(&relayed)).unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&reply).contains("`operator_key`"));
     assert_eq!(state(), before);
     assert!(texts() == texts_before);
     let mut found = [0; 4];

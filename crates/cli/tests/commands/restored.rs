@@ -78,6 +78,7 @@ fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
         ["pool.toml", "r", "r.witness"].map(|it| directory.path().join(it));
     let mut pool = Pool::new("tide", vec![free_address(None).unwrap()]);
     pool.wardens.addresses.insert(free_address(None).unwrap());
+    pool.operator_key = Some(keelring::Key::generate());
     pool.save(&file).unwrap();
     let line = format!("memnode --server 0 --size 32MiB --region {}", region.display());
     let mut node = start(command(&file, &line)).0;

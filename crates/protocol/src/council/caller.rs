@@ -1,4 +1,5 @@
 //! Finds the wardens' leader through the pool file and the servers' maps, and repeats a request until that leader answers.
+//! A process that cannot reach the leader has a follower pass its requests on.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,7 @@ use super::{
     KeyReport, PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode,
     encode, stored_lists, within,
 };
-use crate::{Fault, Unusable};
+use crate::{Fault, Instant, Unusable, planted};
 
 /// The pause between two attempts doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
@@ -29,6 +30,10 @@ const MAPS_AT_ONCE: usize = 3;
 /// After so many attempts, a search turns to other servers, since the leader may not reach its own.
 /// Until then it keeps its sessions, so that a waiting fleet does not flood the nodes with handshakes.
 const ATTEMPTS_PER_DRAW: u32 = 10;
+
+/// A search that has not heard the leader for this long makes do with a follower. A leader that is only busy
+/// answers sooner, and so gets no request twice.
+const RELAY_AFTER: Duration = Duration::from_secs(3);
 
 /// Why no leader answered before the deadline. The request may still have had its effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,12 +51,19 @@ pub enum Unanswered {
 /// A process's means of calling the leader. It costs nothing between calls.
 pub struct Caller {
     reach: Rc<dyn Reach>,
-    /// The warden that answered last.
-    leader: RefCell<Option<String>>,
+    /// The way that the last answer came.
+    route: RefCell<Option<Route>>,
     /// The wardens that the last leader named. They are asked even if no server answers.
     known: RefCell<Vec<String>>,
     /// The latest list in the maps that were read.
     published: RefCell<WardenList>,
+}
+
+/// The way to the leader.
+#[derive(Clone, PartialEq)]
+enum Route {
+    Direct(String),
+    Through(String),
 }
 
 /// What a search learns next.
@@ -64,8 +76,8 @@ enum News {
 impl Caller {
     /// A caller that knows no warden yet.
     pub fn new(reach: Rc<dyn Reach>) -> Caller {
-        let (leader, known, published) = Default::default();
-        Caller { reach, leader, known, published }
+        let (route, known, published) = Default::default();
+        Caller { reach, route, known, published }
     }
 
     /// Gives the answer of the leader's [`Office`](super::Office). The request may arrive more than
@@ -82,7 +94,7 @@ impl Caller {
         noted: &Cell<Option<Unanswered>>,
     ) -> Result<Vec<u8>, Unanswered> {
         debug_assert!(request.len() <= REQUEST_LEN_MAX);
-        let (request, why) = (encode(&Request::Call(request)), Cell::new(None));
+        let why = Cell::new(None);
         // A warden that answers outweighs the silence of the others.
         let note = |found| {
             if why.get() != Some(Unanswered::Busy) {
@@ -93,17 +105,21 @@ impl Caller {
         let calling = async {
             let mut pause = PAUSE_MIN;
             loop {
-                let cached = self.leader.borrow().clone();
-                let leader = match cached {
-                    Some(leader) => leader,
+                let cached = self.route.borrow().clone();
+                let route = match cached {
+                    Some(route) => route,
                     None => self.search(&note).await,
                 };
-                let (sent, replaced) = (self.reach.send(&leader, &request), self.outlast(&leader));
+                let (address, request) = match &route {
+                    Route::Direct(address) => (address, encode(&Request::Call(request))),
+                    Route::Through(address) => (address, encode(&Request::Relay(request))),
+                };
+                let (sent, replaced) = (self.reach.send(address, &request), self.outlast(&route));
                 if let Either::Left((reply, _)) = select(sent, pin!(replaced)).await {
                     if let Some(answer) = reply.ok().and_then(|reply| decode(&reply)?) {
                         return answer;
                     }
-                    self.leader.take();
+                    self.route.take();
                     self.pause(&mut pause).await;
                 }
             }
@@ -182,23 +198,24 @@ impl Caller {
         list.addresses.into_iter().chain(self.known.borrow().clone()).collect()
     }
 
-    /// Ends when another warden leads. A leader that is frozen or cut off breaks no connection.
-    async fn outlast(&self, leader: &str) {
+    /// Ends when there is another way to the leader. A leader that is frozen or cut off breaks no connection.
+    async fn outlast(&self, route: &Route) {
         let runtime = self.reach.runtime();
         loop {
             runtime.sleep_until(runtime.now() + PATIENCE).await;
-            if self.search(&|_| {}).await != leader {
+            if self.search(&|_| {}).await != *route {
                 return;
             }
         }
     }
 
     /// Looks until it finds a leader. No silent server or warden holds up the questions to the others.
-    async fn search(&self, note: &dyn Fn(Unanswered)) -> String {
+    async fn search(&self, note: &dyn Fn(Unanswered)) -> Route {
         let mut pending = FuturesUnordered::<Pending<News>>::new();
         let (mut asked, mut pause) = (BTreeSet::new(), PAUSE_MIN);
         let (mut answered, mut reading) = (Vec::new(), BTreeSet::new());
         let (mut probes, mut attempts) = (BTreeMap::new(), 0);
+        let began = self.reach.runtime().now();
         loop {
             let mut addresses = Vec::new();
             match pending.next().await.unwrap_or(News::Due) {
@@ -236,11 +253,20 @@ impl Caller {
                     if report.is_ok() {
                         note(Unanswered::Busy);
                     }
-                    if let Ok(Report::Leads(wardens)) = report {
-                        self.known.replace(wardens.into_iter().map(|it| it.address).collect());
-                        return self.leader.borrow_mut().insert(address).clone();
-                    }
-                    answered.push(address);
+                    let route = match report {
+                        Ok(Report::Leads(wardens)) => {
+                            self.known.replace(wardens.into_iter().map(|it| it.address).collect());
+                            Route::Direct(address)
+                        }
+                        Ok(Report::Follows) if self.may_relay(&address, began) => {
+                            Route::Through(address)
+                        }
+                        _ => {
+                            answered.push(address);
+                            continue;
+                        }
+                    };
+                    return self.route.borrow_mut().insert(route).clone();
                 }
             }
             for address in addresses.into_iter().filter(|it| asked.insert(it.clone())) {
@@ -250,6 +276,14 @@ impl Caller {
                 }));
             }
         }
+    }
+
+    /// Whether a search that `began` then takes this follower. The one in use gets a head start, since a change
+    /// would repeat the request.
+    fn may_relay(&self, follower: &str, began: Instant) -> bool {
+        let is_other = matches!(&*self.route.borrow(), Some(Route::Through(it)) if it != follower);
+        let wait = if is_other { RELAY_AFTER + PATIENCE } else { RELAY_AFTER };
+        self.reach.runtime().now() >= began + wait && !planted!("only-the-leader-is-called")
     }
 
     /// Chooses the servers for the next attempt.

@@ -169,6 +169,8 @@ pub enum Request<'a> {
     StaleKeys,
     /// Asks for a [`KeyReport`]. This is of level 14, and an earlier warden refuses it.
     Keys,
+    /// A [`Call`](Self::Call) that a follower passes on to its leader. This is of level 14 too.
+    Relay(&'a [u8]),
 }
 
 /// What a warden says of itself.

@@ -35,7 +35,8 @@ impl Asked {
             Request::List(list) if !list.addresses.is_empty() => {
                 (format!("make {:?} the wardens", list.addresses), Kind::List)
             }
-            Request::Call(bytes) => match decode(bytes)? {
+            // The leader gets a relayed request with our own operator's key.
+            Request::Call(bytes) | Request::Relay(bytes) => match decode(bytes)? {
                 map::Request::Commit(order) => (describe(&order.command)?, Kind::Command),
                 map::Request::Create(_) => ("begin the pool".into(), Kind::Command),
                 map::Request::Import(piece) if piece.bytes.is_empty() => {

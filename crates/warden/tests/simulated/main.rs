@@ -53,6 +53,7 @@ scenes! {
     wardens_that_start_together_or_across_a_cut_found_one_history: 24,
     the_wardens_decide_with_no_server: 4,
     a_call_waits_for_a_warden_and_then_says_what_is_missing: 8,
+    a_client_that_lacks_only_the_leader_is_answered_through_a_follower: 8,
     a_leader_whose_clock_stood_still_gives_no_stale_read: 8,
     wardens_that_are_far_apart_keep_their_leader: 8,
     a_cold_start_waits_for_the_only_disk_with_a_commit: 8,

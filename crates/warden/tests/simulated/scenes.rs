@@ -9,7 +9,7 @@ use keelring_executor::ms;
 use keelring_protocol::council::{Report, Request, Unanswered, decode, encode};
 use keelring_warden::{Host, hosted};
 
-use crate::world::Party::Warden;
+use crate::world::Party::{Client, Warden};
 use crate::world::World;
 
 pub fn others(of: usize) -> [usize; 2] {
@@ -50,6 +50,26 @@ pub async fn the_wardens_decide_with_no_server(world: Rc<World>) {
     world.cut((0..3).map(Warden), world.servers());
     world.settle(0..3).await;
     restart(&world, 0..3);
+    world.settle(0..3).await;
+}
+
+/// One caller has known the leader, and the other is new. Both then lose the follower that they use.
+pub async fn a_client_that_lacks_only_the_leader_is_answered_through_a_follower(world: Rc<World>) {
+    let leader = world.settle(0..3).await;
+    let is_answered = async |caller, patience| {
+        let question = world.witness.borrow_mut().question(true);
+        world.ask(caller, question, ms(patience)).await
+    };
+    let callers = [world.caller(), world.caller()];
+    assert!(is_answered(&callers[0], 1000).await);
+    for follower in others(leader) {
+        world.heal();
+        world.cut([Client], [leader, follower].map(Warden));
+        for caller in &callers {
+            assert!(is_answered(caller, 6000).await && is_answered(caller, 100).await);
+        }
+    }
+    world.heal();
     world.settle(0..3).await;
 }
 

@@ -1,7 +1,7 @@
-"""Promise: `key add` "refuses a file that has missed an earlier change" (docs/operations.md).
+"""Promise: `key add` refuses a file that would turn TLS off (docs/operations.md).
 
-Symptom: TLS is turned on in a running pool. `key add` accepts a copy of the pool file from before that, and says to
-copy it to every server, which would turn TLS off again.
+Trigger: TLS is turned on in a running pool, and the command gets a copy of the pool file from before that.
+See journal/bug-wardens-keys-were-never-compared.md.
 
 With --control the copy is current.
 """

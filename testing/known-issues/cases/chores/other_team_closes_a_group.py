@@ -1,7 +1,7 @@
 """Promise: a job's pool file stops accidents (SECURITY.md).
 
 Symptom: a client of one team, which has only the jobs' file, joins another team's group by its name and closes it. The
-first team's job is still running, and its parcel is gone.
+first team's job is still running, and its parcel is gone. journal/bug-other-team-closes-a-group.md says why this stays.
 
 With --control the second client only leaves the group.
 """

@@ -1,6 +1,6 @@
 """Promise: each command that changes the list of wardens "is safe to interrupt and repeat" (docs/wardens.md).
 
-Symptom: `keelring warden remove` has finished, and the same command then fails.
+Trigger: `keelring warden remove` has finished, and is run again. See journal/bug-repeated-warden-remove-failed.md.
 
 With --control the command runs once.
 """

@@ -1,7 +1,7 @@
 """Promise: a command's advice is true.
 
-Symptom: after a power cut, `keelring doctor` says to run `keelring format`. Nobody does, and the wardens format the
-servers themselves a few seconds later.
+Trigger: a power cut, after which the wardens format the servers themselves. `doctor` must advise a format only for a
+server that stays blank. See journal/bug-doctor-advised-a-needless-format.md.
 
 Control: the wardens see no reboot, so the servers stay blank and the advice is needed.
 """
@@ -20,9 +20,12 @@ def test() -> tuple[bool, str]:
     for node in pool.at:
         pool.wipe(node), pool.start_node(node)
     pool.start_warden(0)
-    is_advised = "run `keelring format" in pool.tell("doctor")[1]
-    is_back = bool(until(lambda: pool.run("status")[0] == 0, 40, pause=1))
-    return is_advised and is_back, f"doctor advised a format: {is_advised}; the pool came back without: {is_back}"
+    advice = [it for it in pool.tell("doctor")[1].splitlines() if "`keelring format" in it]
+    is_hasty = any("wait" not in it.partition("`keelring format")[0] for it in advice)
+    if CONTROL:
+        return is_hasty or not advice, f"doctor says: {advice}"
+    is_back = bool(until(lambda: pool.run("status")[0] == 0, 90, pause=1))
+    return is_hasty or not is_back, f"doctor advised a format at once: {is_hasty}; the pool came back: {is_back}"
 
 
 main(test)

@@ -1,11 +1,7 @@
 """Promise: `key for-jobs` refuses an outdated pool file.
 
-Symptom: the nodes are down, and all wardens run. `key for-jobs` accepts a file that has missed `key retire`, and
-puts the retired key into the jobs' file again. With `--missed-add` it accepts a file that has missed `key add`, and
-takes the new key out of it.
-
-Cause: a warden only says whether it admits the file. Its keys are not compared, as a node's are
-(crates/cli/src/key/currency.rs).
+Trigger: the nodes are down, all wardens run, and the file has missed `key retire`. With `--missed-add` it has missed
+`key add`. See journal/bug-wardens-keys-were-never-compared.md.
 
 Control: the nodes run.
 """

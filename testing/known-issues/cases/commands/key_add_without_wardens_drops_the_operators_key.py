@@ -1,10 +1,7 @@
-"""Promise: `key add` "asks the nodes and the wardens, and refuses a file that has missed an earlier change"
-(docs/operations.md).
+"""Promise: `key add` refuses a file that has missed an earlier change (docs/operations.md).
 
-Symptom: the nodes run, and no warden answers. `key add` accepts a file from before the operator's key without
-`--force`, and says to copy it to every warden. After that, a file without the operator's key drains a server.
-
-Cause: `Currency::of` takes the wardens' silence for consent, and answers `Current` (crates/cli/src/key/currency.rs).
+Trigger: the nodes run, no warden answers, and the file is from before the operator's key.
+See journal/bug-wardens-keys-were-never-compared.md.
 
 Control: the wardens run.
 """

@@ -1,9 +1,7 @@
 """Promise: a retired key admits nobody, and with a file for jobs no command changes the pool.
 
-Symptom: the operator's file has leaked, and the operator changes the key as the guide says. The operator's key stays
-the same, and no command changes it. So that line of the leaked file, in any job's file, still changes the pool.
-
-Cause: `key add` and `key retire` change only `key` and `old_key` (crates/cli/src/key.rs).
+Trigger: the key is changed as the guide says, and the earlier operator's key is put into a job's file.
+See journal/bug-every-job-could-change-the-pool.md.
 
 Control: the job's file is used as it is.
 """

@@ -1,11 +1,7 @@
-"""Promise: step 11 of the changelog, and `key for-jobs` itself, name `keelring key status` as the check that the
-wardens have the new operator's key. After that the wardens demand it for every change.
+"""Promise: `keelring key status` passes only once every warden has the operator's key.
 
-Symptom: the operator's file reaches two of the three wardens. `key status` and `doctor` both pass. Whenever the third
-warden leads, a client's earlier file changes the pool.
-
-Cause: neither command compares the operator's key. `examine` (crates/cli/src/key.rs) only asks whether a warden
-answers, and a warden without that key obeys everybody.
+Trigger: the operator's file reaches two of the three wardens.
+See journal/bug-wardens-keys-were-never-compared.md.
 
 Control: the file reaches all three wardens, and `key status` must pass.
 """

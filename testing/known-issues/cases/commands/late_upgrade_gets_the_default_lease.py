@@ -1,7 +1,7 @@
 """Promise: `keelring upgrade --lease-s` chooses one lease for all servers (docs/upgrading.md).
 
-Symptom: a pool is upgraded with a lease of 120 s while one server is given up. That server returns, and the operator
-runs the upgrade again, as the guide says. The server gets a lease of 30 s.
+Trigger: a pool is upgraded with a lease of 120 s while one server is given up. That server returns, and the operator
+runs a plain upgrade, as the guide says. See journal/bug-late-upgrade-got-the-default-lease.md.
 
 Control: the second command repeats `--lease-s`.
 """

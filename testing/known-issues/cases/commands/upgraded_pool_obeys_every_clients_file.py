@@ -1,12 +1,9 @@
 """Promise: the wardens demand the operator's key for every change to the pool.
 
-Symptom: after an upgrade without the optional step 11, any client's file changes the pool, and `doctor` does not warn.
+Trigger: a pool is converted with no further step. A client's earlier file must not drain a server, and the operator's
+must. See journal/bug-every-job-could-change-the-pool.md.
 
-Cause: the upgrade makes no operator's key, and a warden without one obeys everybody (crates/warden/src/os/changes.rs).
-
-A warning is not enough: the client's earlier file must not drain the server, and the operator's must.
-
-Control: step 11 is taken.
+Control: `keelring key for-jobs` is run too.
 """
 
 import shutil

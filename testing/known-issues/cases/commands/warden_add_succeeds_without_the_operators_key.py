@@ -1,12 +1,7 @@
 """Promise: the wardens demand the operator's key for every change to the pool.
 
-Symptom: `keelring warden add` is run with a file from before the pool had an operator's key. Every warden refuses the
-request, but the command reports success and writes the new list into the file. When the new wardens are started with
-that file, as the command says, the pool's wardens change over to the list that they had refused.
-
-Cause: a refusal counts as silence, and no answer at all counts as agreement (crates/protocol/src/council/change.rs,
-`tell` and the last line of `change`). The lists that wardens send each other need no operator's key
-(crates/warden/src/os/changes.rs, `Asked::of`; crates/warden/src/run.rs, `hear`).
+Trigger: `keelring warden add` gets a file from before the pool had an operator's key. It must fail.
+See journal/bug-refused-warden-add-succeeded.md.
 
 Control: the command gets the file from `keelring key for-jobs`.
 """

@@ -1,12 +1,9 @@
-"""docs/operations.md, "Sizing": a warden needs a hard limit of 300 files, three for each server, and four for each
-client.
+"""Promise: a warden needs a hard limit of 300 files, three for each server, and four for each client
+(docs/operations.md, "Sizing").
 
-The wardens of 128 servers are restarted one at a time under that limit, with `--metrics`, as the package and the
-Kubernetes manifest start them. Each either exits at its start with "Too many open files", or lacks the files to admit a
-client's join. With --servers=64 they start, and the join still fails.
+Trigger: the wardens of 128 servers are restarted one at a time under that limit, with `--metrics`, as the package and
+the Kubernetes manifest start them. See journal/bug-metrics-used-up-a-wardens-files.md.
 
-Cause: the metrics keep a thread, an event loop and connections of their own for each server
-(crates/cli/src/view/live.rs), and start before the warden's listener does (crates/cli/src/warden.rs).
 --control leaves `--metrics` out.
 """
 

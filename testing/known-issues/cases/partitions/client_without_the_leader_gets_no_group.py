@@ -1,15 +1,7 @@
-"""A client that reaches two of three wardens and every server can neither join, list, seal into nor close a group.
+"""Promise: joins, lists, closes and a group's first seal on a server need "most wardens" (docs/parcels.md).
 
-Promise: joins, lists, closes and a group's first seal on a server need "most wardens", and some need half of the
-servers (docs/parcels.md, "What needs the wardens"; docs/promises.md, "When calls on groups wait"). Three wardens
-survive one failure (docs/wardens.md).
-
-Symptom: one link is cut, between the client and the warden that leads. For as long as that lasts, each of these calls
-waits for its whole deadline, and says that "the wardens cannot decide at present". They can, and do so for every other
-client. `keelring doctor` on any other machine passes.
-
-Cause: a client sends its requests only to the leader itself (crates/protocol/src/council/caller.rs, `call_noting` and
-`search`). No follower passes a request on, and the leader does not hand over for a client's sake.
+Trigger: one link is cut, between the client and the warden that leads.
+See journal/bug-client-needed-its-link-to-the-leader.md.
 
 `--control` cuts the link to a follower instead.
 """
@@ -21,7 +13,7 @@ from _pool import CONTROL, Pool, SetUp, main
 
 def trial() -> tuple[bool, str]:
     pool = Pool(servers=3)
-    client, other = pool.client("c0", "timeout=10"), pool.client("c1")
+    client, other = pool.client("c0", "timeout=30"), pool.client("c1")
     client("old = c.join_group('old', keep=600)"), client("old.put(b'rows')")
     client("empty = c.join_group('empty', keep=600)")
 

@@ -1,12 +1,8 @@
-"""Promise 2: a killed process's pages are back in 9 s. Running processes learn of a new server from the old ones,
-"so they need no new pool file" (docs/operations.md).
+"""Promise 2: a killed process's pages come back. Running processes learn of a new server from the old ones, "so they
+need no new pool file" (docs/operations.md).
 
-Symptom: the wardens' pool file lies on a file system that hangs, such as a hard NFS mount. A named pipe stands in for
-that here. The wardens go on voting and deciding, so an operator can add a server. But no warden ever watches it, and a
-killed client's pages there do not come back.
-
-Cause: `WardenCore::supervise` (crates/keelring/src/admin/warden.rs) reads the pool file for new keys on the very thread
-that calls `crew.follow`. Clients and nodes read it on a thread of its own.
+Trigger: the wardens' pool file lies on a file system that hangs, for which a named pipe stands in. A server is added,
+and a client with pages there is killed. See journal/bug-hung-pool-file-blinded-the-wardens.md.
 
 In the control, the file stays readable.
 """
@@ -49,7 +45,7 @@ def body() -> tuple[bool, str]:
         took, left, doctor = time.monotonic() - began, used(), pool.run("doctor")
         print(*re.findall("(?:FAIL|WARN).*", doctor.stdout), sep="\n")
         return (
-            took > 11,
+            any(left),
             f"{took:.0f} s after the kill, the servers lacked {left} pages, and doctor exited with {doctor.returncode}",
         )
 

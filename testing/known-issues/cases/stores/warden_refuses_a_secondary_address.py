@@ -1,10 +1,7 @@
-"""A warden listens at the entry of the pool file's list that is an address of its machine.
+"""Promise: a warden listens at the entry of the pool file's list that is an address of its machine.
 
-Symptom: the entry is the machine's second address in its subnet, as a service address or a cloud's secondary private
-address is. The warden refuses to start, also with `--listen` at that very address.
-
-Cause: `is_own` connects a UDP socket to the address, and expects the same address as the source. Linux gives the local
-route of a secondary address the subnet's primary address as its source.
+Trigger: the entry is the machine's second address in its subnet, as a service address is.
+See journal/bug-warden-refused-a-secondary-address.md.
 
 The control lists the primary address.
 """
