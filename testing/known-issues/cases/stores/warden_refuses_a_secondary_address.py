@@ -1,6 +1,7 @@
 """Promise: a warden listens at the entry of the pool file's list that is an address of its machine.
 
-Trigger: the entry is the machine's second address in its subnet, as a service address is.
+Trigger: the entry is the machine's second address in its subnet, as a service address is. The other entries are
+other machines', and the warden must not take them although its machine lets it bind any address.
 See journal/bug-warden-refused-a-secondary-address.md.
 
 The control lists the primary address.
@@ -19,6 +20,7 @@ ip address add 10.77.0.2/24 dev card
 ip address add 10.77.0.3/24 dev card
 ip link set card up
 ip link set switch up
+echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind
 """
 
 
@@ -27,7 +29,7 @@ def test() -> tuple[bool, str]:
     at = f"10.77.0.{2 if _pool.CONTROL else 3}:7420"
     with _pool.Pool(1, "32MiB") as pool:
         os.remove(pool.file)
-        pool.run("init", f"--warden={at}", *pool.at, check=True)
+        pool.run("init", *(f"--warden={it}" for it in ("10.77.0.1:7420", at, "10.77.0.9:7420")), *pool.at, check=True)
         pool.node(0)
         failures = []
         for name, flags in ("plain", ()), ("listen", ("--listen", at)):
