@@ -10,7 +10,7 @@
 A minority that refuses the file is no obstacle, since it may itself have missed a change. If no node answers, nothing proves the file current, so `add` refuses unless it gets `--force`. `for-jobs` goes on in that case, because a new pool's files are written before it runs.
 
 **What a test of the first fix found.** That fix asked only the nodes about the pool's key, and only a leader about the operator's. So `key add` accepted a file without the operator's key just after the leader's death. `for-jobs` wrote a retired key while the nodes were down. And one stale node of two made the current file "out of date". Each now has a case in `testing/known-issues/cases/commands`.
-A file that has missed a change of TLS or of the wardens still passes.
+A file that has missed a change of TLS or of the wardens still passed, until [a later fix](bug-wardens-keys-were-never-compared.md).
 
 **The cost.** Each of these commands now makes up to three handshakes with each node, and waits for those that are silent. `key add` on a stopped pool needs `--force`.
 

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use super::pleas::PleadedSeat;
 use super::{
     KeyReport, PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode,
-    encode, stored_lists, within,
+    encode, no_answer, question, stored_lists, within,
 };
 use crate::{Fault, Instant, Unusable, planted};
 
@@ -311,19 +311,4 @@ impl Caller {
 /// What the warden at this address says of itself.
 async fn report(reach: &dyn Reach, address: &str) -> Result<Report, ConnectError> {
     question(reach, address, &Request::Report).await?.ok_or_else(no_answer)
-}
-
-/// One warden's answer, or `None` if it refuses. A first connection takes three round trips.
-pub(super) async fn question<T: DeserializeOwned>(
-    reach: &dyn Reach,
-    address: &str,
-    request: &Request<'_>,
-) -> Result<Option<T>, ConnectError> {
-    let request = encode(request);
-    let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await;
-    reply.transpose()?.and_then(|reply| decode(&reply)).ok_or_else(no_answer)
-}
-
-fn no_answer() -> ConnectError {
-    ConnectError::Unreachable("it gives no answer".into())
 }

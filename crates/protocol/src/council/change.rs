@@ -11,8 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
-use super::caller::question;
-use super::{PATIENCE, Reach, Report, Request, WardenList, within};
+use super::{PATIENCE, Reach, Report, Request, WardenList, question, within};
 
 /// Why the list stays as it was.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -217,6 +217,21 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     rest.is_empty().then_some(value)
 }
 
+/// One warden's answer, or `None` if it refuses. A first connection takes three round trips.
+async fn question<T: DeserializeOwned>(
+    reach: &dyn Reach,
+    address: &str,
+    request: &Request<'_>,
+) -> Result<Option<T>, ConnectError> {
+    let request = encode(request);
+    let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await;
+    reply.transpose()?.and_then(|reply| decode(&reply)).ok_or_else(no_answer)
+}
+
+fn no_answer() -> ConnectError {
+    ConnectError::Unreachable("it gives no answer".into())
+}
+
 /// The outcome of `task`, unless that takes longer than `patience`.
 pub async fn within<T>(
     runtime: &dyn Runtime,
