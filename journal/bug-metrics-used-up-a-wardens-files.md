@@ -10,6 +10,7 @@
 
 **What lost.** Sharing a few event loops among the servers would keep the connections, but one server's snapshot would then delay another's timed read, and make it look slow.
 
-**The cost.** In such a pool, each look makes two handshakes in place of one. When many servers fall silent together, the others' figures are late once, by about 2 s for each 12 of them. `keelring top` does the same.
+**The cost.** The only warden of 64 idle servers had at most 161 files open without metrics. With them it had 625 before, and has 234 now. Its processor time with metrics went from 0.10 to 0.15 cores, in one run each on a busy machine, and with less optimisation in the new build.
+In such a pool, each look makes two handshakes in place of one. When many servers fall silent together, the others' figures are late once, by about 2 s for each 12 of them. `keelring top` does the same.
 
 **The tests.** The case `warden_with_metrics_runs_out_of_files`.
