@@ -3,6 +3,7 @@
 
 mod caller;
 mod change;
+mod keys;
 mod list;
 pub mod pleas;
 mod probe;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Unanswered};
 pub use change::{NotChanged, all_lists, change, stored_lists};
+pub use keys::KeyReport;
 pub use list::{WardenList, is_host};
 pub use probe::{Probe, SAMPLE_LEN};
 
@@ -165,6 +167,10 @@ pub enum Request<'a> {
     Level,
     /// Asks for the addresses of the clients that connected with stale keys. Those that run then connect again.
     StaleKeys,
+    /// Asks for a [`KeyReport`]. This is of level 14, and an earlier warden refuses it.
+    Keys,
+    /// A [`Call`](Self::Call) that a follower passes on to its leader. This is of level 14 too.
+    Relay(&'a [u8]),
 }
 
 /// What a warden says of itself.
@@ -209,6 +215,21 @@ pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     rest.is_empty().then_some(value)
+}
+
+/// One warden's answer, or `None` if it refuses. A first connection takes three round trips.
+async fn question<T: DeserializeOwned>(
+    reach: &dyn Reach,
+    address: &str,
+    request: &Request<'_>,
+) -> Result<Option<T>, ConnectError> {
+    let request = encode(request);
+    let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await;
+    reply.transpose()?.and_then(|reply| decode(&reply)).ok_or_else(no_answer)
+}
+
+fn no_answer() -> ConnectError {
+    ConnectError::Unreachable("it gives no answer".into())
 }
 
 /// The outcome of `task`, unless that takes longer than `patience`.
