@@ -1,8 +1,8 @@
-//! One flipped bit in a word of the parcel table. The simulator's scenes `flips` have the other words.
+//! One flipped bit in a word of the parcel table. The simulator's scenes `flips` and `groups/flipped-*` have the other words.
 
 use std::time::Duration;
 
-use keelring::{Client, Error, Options, ParcelError, Pool, admin};
+use keelring::{Client, Error, Group, Options, ParcelError, Pool, admin};
 use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::{Layout, Slot, SlotState};
 
@@ -15,6 +15,50 @@ fn word(pool: &Pool, address: u64) -> u64 {
 fn flip(pool: &Pool, address: u64, bit: u32) {
     let found = word(pool, address);
     tamper(pool, 0, |work| work.cas(address, found, found ^ 1 << bit));
+}
+
+/// Joins a group, and puts so many parcels into it that the table grows. Says how many those are.
+fn outgrow_the_table(client: &Client, layout: &Layout) -> (Group, usize) {
+    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
+    let count = layout.geometry.parcel_slots as usize + 200;
+    (0..count).for_each(|_| _ = job.put(b"", &[7; 9]).unwrap());
+    (job, count)
+}
+
+#[test]
+fn no_flipped_bit_in_the_extent_shortens_a_list() {
+    let cluster = fixture::governed(&PoolSpec { pages_per_server: 4096, ..spec(1) });
+    let pool = cluster.pool();
+    let layout = Layout::new(admin::geometry(pool, 0).unwrap(), 0);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    let (job, count) = outgrow_the_table(&client, &layout);
+    for bit in 0..64 {
+        flip(pool, Layout::EXTENT, bit);
+        assert_eq!(job.list().unwrap().len(), count + bit as usize, "bit {bit}");
+        job.put(b"", &[7; 9]).unwrap();
+        assert!(word(pool, Layout::EXTENT).count_ones().is_multiple_of(2), "bit {bit} stays");
+    }
+}
+
+#[test]
+fn a_repair_frees_no_parcel_that_a_flipped_count_hides() {
+    let cluster = fixture::governed(&PoolSpec { pages_per_server: 4096, ..spec(1) });
+    let pool = cluster.pool();
+    let layout = Layout::new(admin::geometry(pool, 0).unwrap(), 0);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    drop(outgrow_the_table(&client, &layout));
+    client.close().unwrap();
+    let before = eventually(|| admin::audit(pool, 0).ok().filter(|it| it.quiet && it.held == 0));
+    for bit in 0..64 {
+        // The leader mends a count that is too low, so this sets the whole word.
+        let found = word(pool, layout.groups_used());
+        tamper(pool, 0, |work| work.cas(layout.groups_used(), found, 1 ^ 1 << bit));
+        let audit = admin::audit(pool, 0).unwrap();
+        assert!(audit.is_sound() && audit.sealed == before.sealed, "bit {bit}: {audit:?}");
+        if bit == 0 {
+            assert_eq!(eventually(|| admin::repair(pool, 0).ok()), 0);
+        }
+    }
 }
 
 #[test]

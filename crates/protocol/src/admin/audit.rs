@@ -7,12 +7,12 @@ use keelring_verbs::WorkList;
 use serde::Serialize;
 
 use crate::base::timing::TICK;
-use crate::client::parcels::read_places;
+use crate::client::parcels::Place;
 use crate::connection::CHUNK;
-use crate::layout::{GroupState, LeaseWord, Part, SeatState, SlotState};
+use crate::layout::{GroupState, LeaseWord, Part, SeatState, ShareWord, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, planted};
 
 /// Where an audit found a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,6 +159,8 @@ pub(super) async fn audit_renewing(
 }
 
 /// Reads the slots of the ring and of the table, and each extended slot that has ever been used.
+///
+/// A repair frees every page that is in none of them. So no count or extent may shorten this, since those can be damaged.
 pub(super) async fn read_all_slots(
     conn: &Connection,
     step: &'static str,
@@ -166,12 +168,23 @@ pub(super) async fn read_all_slots(
 ) -> Result<Vec<SlotRef>, Fault> {
     let mut slots = conn.read_slots(step, 0..conn.layout.all_slots()).await?;
     if let extensions @ 1.. = conn.layout.geometry.extensions
-        && conn.groups_used() > 0
+        && (conn.groups_used() > 0 || !planted!("audit-trusts-the-count-of-places"))
     {
         renew_or_yield().await?;
         slots.extend(conn.read_extensions(step, extensions, |word| word.word() != 0).await?.slots);
     }
     Ok(slots)
+}
+
+/// Reads every place, whatever the count of used places says.
+pub(super) async fn read_all_places(conn: &Connection) -> Result<Vec<Place>, Fault> {
+    let words = conn.read_words("audit", conn.layout.group_word(0), 2 * conn.layout.groups).await?;
+    let place = |(number, &[word, count]): (u16, &[u64; 2])| Place {
+        number,
+        word: ShareWord::from_word(word),
+        count: count as i64,
+    };
+    Ok((0..).zip(words.as_chunks().0).map(place).collect())
 }
 
 struct Count<'a> {
@@ -249,7 +262,7 @@ impl Count<'_> {
         slot_refs: &[SlotRef],
         renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let groups = read_places(conn).await?;
+        let groups = if slot_refs.is_empty() { Vec::new() } else { read_all_places(conn).await? };
         for slot_refs in slot_refs.chunks(CHUNK / Part::LEN) {
             let pointers = slot_refs.iter().zip(conn.read_pointers("audit", slot_refs).await?);
             for ((at, pointer), part) in pointers.zip(conn.read_parts("audit", slot_refs).await?) {
@@ -258,10 +271,10 @@ impl Count<'_> {
                     continue;
                 };
                 let place = at.word.stamp.group();
-                if !groups
-                    .get(usize::from(place))
-                    .is_some_and(|at| at.word.state != GroupState::Free)
-                {
+                // The leader mends a garbled word.
+                let is_taken =
+                    |at: &Place| at.word.state != GroupState::Free || at.word.is_garbled();
+                if !groups.get(usize::from(place)).is_some_and(is_taken) {
                     self.audit.orphaned_slots.push(at.slot);
                 }
                 self.add(Holder::Group(place), &part.pages);

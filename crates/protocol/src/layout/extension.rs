@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use super::geometry::{EXTENSION_LEN, EXTENSIONS_MAX};
+use super::parity::{is_garbled, is_within_one_bit, with_parity};
 use super::{Layout, Part, Slot, SlotState};
 
 const _: () = assert!(8 * EXTENSION_LEN as usize == Part::LEN);
@@ -16,7 +17,10 @@ const _: () = assert!(8 * EXTENSION_LEN as usize == Part::LEN);
 /// A pointer has a page in its low bits, and the high bits of the part's nonce.
 const PAGE_MASK: u64 = (1 << 29) - 1;
 
-/// How far the table has grown: `open` in bits 19..0, `used` in 39..20, and `changes` in 63..40.
+/// How far the table has grown: `open` in bits 19..0, `used` in 39..20, `changes` in 62..40, and the parity in 63.
+///
+/// While the word is garbled, every extension counts as used. Any value of `open` is then safe, and the next reader of the
+/// table lowers `used` again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent(pub u64);
 
@@ -30,14 +34,21 @@ impl Extent {
 
     /// No part lies beyond so many extensions.
     pub fn used(self, layout: &Layout) -> u32 {
-        ((self.0 >> Self::BITS) as u32 & EXTENSIONS_MAX).min(layout.geometry.extensions)
+        let used = (self.0 >> Self::BITS) as u32 & EXTENSIONS_MAX;
+        layout.geometry.extensions.min(if self.is_garbled() { u32::MAX } else { used })
+    }
+
+    /// Whether the word fails its parity check.
+    pub(crate) fn is_garbled(self) -> bool {
+        is_garbled(self.0) && !crate::planted!("extent-parity-is-unchecked")
     }
 
     /// The next word. It counts the changes, so that a late CAS finds no word twice.
     pub fn becoming(self, open: u32, used: u32) -> Extent {
         let rise = u64::from(!crate::planted!("extent-comes-round"));
         let changes = (self.0 >> (2 * Self::BITS)) + rise;
-        Extent((changes << Self::BITS | u64::from(used)) << Self::BITS | u64::from(open))
+        let fields = (changes << Self::BITS | u64::from(used)) << Self::BITS | u64::from(open);
+        Extent(with_parity(fields & !(1 << 63), 63))
     }
 }
 
@@ -76,8 +87,7 @@ impl Layout {
 
     /// Whether a [host](Self::host) with this word has its extension. A flipped bit hides none.
     pub(crate) fn is_marked(word: u64) -> bool {
-        (word ^ Layout::MARK).count_ones() <= 1
-            || crate::planted!("old-part-passes-for-an-extension")
+        is_within_one_bit(word, Layout::MARK) || crate::planted!("old-part-passes-for-an-extension")
     }
 
     /// Marks the extensions among the `words` that a format gives all slots, and lists the addresses of the

@@ -10,7 +10,8 @@
 //!
 //! Every arrow is a CAS. A forced format skips the review.
 
-use crate::Unusable;
+use super::parity::is_within_one_bit;
+use crate::{Unusable, planted};
 
 /// The value of a region's format word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,12 +71,18 @@ impl FormatWord {
     }
 
     /// Checks that the format with this id may be used. A review does not hinder that.
+    ///
+    /// Nor does one flipped bit, since ids are random. That passes for a review, which the next joiner calls off.
     pub fn admits(self, format_id: u64) -> Result<(), Unusable> {
+        let difference = (self.0 ^ format_id) >> Self::REVIEW_BITS;
         match self {
             Self::POISONED => Err(Unusable::Poisoned),
             _ if self.is_upgrade() => Err(Unusable::Upgrading),
             _ if self == Self::BLANK || self.is_claim() => Err(Unusable::Unfinished),
-            _ if (self.0 ^ format_id) >> Self::REVIEW_BITS == 0 => Ok(()),
+            _ if difference != 0 && planted!("flip-passes-for-a-format") => {
+                Err(Unusable::Reformatted)
+            }
+            _ if is_within_one_bit(difference, 0) => Ok(()),
             _ => Err(Unusable::Reformatted),
         }
     }

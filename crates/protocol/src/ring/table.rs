@@ -116,7 +116,7 @@ impl Connection {
         let last = last.map(|slot| (slot - layout.all_slots()) / EXTENSION_LEN);
         let floor = if planted!("extension-closes-in-one-step") { open } else { was_open };
         let used = last.map_or(0, |last| last + 1).max(floor);
-        if (open, used) != (was_open, was_used) {
+        if (open, used) != (was_open, was_used) || extent.is_garbled() {
             let (from, to) = (extent.0, extent.becoming(open, used).0);
             let close = CasOp { step: "extension.close", address: Layout::EXTENT, from, to };
             if self.cas_all(&[close]).await? == 1 && used < was_used {
