@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use keelring_verbs::channel::TRAILER_LEN_MAX;
 
-use crate::layout::Layout;
+use crate::layout::{Layout, is_within_one_bit};
 use crate::planted;
 
 const PLACES: usize = Layout::WRITE_SERIALS;
@@ -162,9 +162,15 @@ impl WriteSerials {
     }
 }
 
-/// How far the serial in a word is ahead of a completed one.
+/// How far the serial in a word is ahead of a completed one. Serials are scrambled, so a word with one flipped bit is no other's.
 fn lead(found: u64, completed: u64) -> u64 {
-    found.wrapping_mul(UNSCRAMBLE).wrapping_sub(completed & !COMPLETED | OUTSTANDING)
+    let written = completed & !COMPLETED | OUTSTANDING;
+    match is_within_one_bit(found, written.wrapping_mul(SCRAMBLE))
+        && !planted!("flipped-serial-is-a-rollback")
+    {
+        true => 0,
+        false => found.wrapping_mul(UNSCRAMBLE).wrapping_sub(written),
+    }
 }
 
 /// A READ of all the serials, which goes with a list of READs.

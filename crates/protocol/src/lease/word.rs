@@ -21,7 +21,9 @@ use crate::base::timing::{
     SUSPICION, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
 use crate::connection::probe;
-use crate::layout::{HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
+use crate::layout::{
+    HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord, is_within_one_bit,
+};
 use crate::{Branch, Connection, Fault, Instant, planted};
 
 /// So many slow renewals in a row show a slow link. Fewer may be due to pauses too short to notice.
@@ -75,7 +77,8 @@ pub(super) enum Loss {
     /// Somebody else has ended our generation.
     Fenced,
     /// The seat has gone on without us, and our owner tags may be somebody else's by now. We slept
-    /// while its generation wrapped, or this process was restored from a snapshot.
+    /// while its generation wrapped, or this process was restored from a snapshot. A flipped bit in the sequence
+    /// number leaves us as unsure.
     OutOfDate,
     /// The server's memory has gone back in time.
     RolledBack,
@@ -293,7 +296,8 @@ impl Lease {
             let misses = |(expected, read)| ours.is_any_undone(expected, replies.bytes(read));
             ours.was_undone() || serials.is_some_and(misses)
         };
-        if (holder.is_some_and(|read| Some(HolderWord(replies.word(read))) != self.holder)
+        let is_ours = |found| self.holder.is_some_and(|ours| is_within_one_bit(found, ours.0));
+        if (holder.is_some_and(|read| !is_ours(replies.word(read)))
             || self.serials.as_ref().is_some_and(is_undone))
             && matches!(
                 self.explain(found, sequence),
@@ -427,7 +431,8 @@ impl Lease {
     /// Says why a CAS that found this word and this sequence number has lost, if it has.
     fn explain(&self, found: LeaseWord, sequence: SequenceWord) -> Option<Loss> {
         let advance = self.sequence.map_or(0, |ours| sequence.since(ours));
-        Some(if advance >= WRAPS_AFTER && !planted!("wrapped-word-believed") {
+        let is_flipped = advance.is_negative() && self.has_flipped(found, sequence);
+        Some(if advance >= WRAPS_AFTER && !planted!("wrapped-word-believed") || is_flipped {
             Loss::OutOfDate
         } else if advance < 0 && !planted!("rollback-not-refused") {
             Loss::RolledBack
@@ -442,6 +447,18 @@ impl Lease {
         } else {
             Loss::Fenced
         })
+    }
+
+    /// Whether one flipped bit explains a sequence number. That costs only this lease. Each list that has raised the
+    /// number has also tried a CAS, so a rollback would show in the lease word too.
+    fn has_flipped(&self, found: LeaseWord, sequence: SequenceWord) -> bool {
+        let is_current =
+            found.under_suspicion() == self.word.under_suspicion() || self.has_proposed(found);
+        let mut expected = (0..=self.proposals.len() as u64)
+            .filter_map(|unanswered| Some(self.sequence?.plus(unanswered)));
+        is_current
+            && expected.any(|it| is_within_one_bit(it.0, sequence.0))
+            && !planted!("flipped-sequence-is-a-rollback")
     }
 
     /// Gives the lease up after a loss. After a rollback, it makes everybody refuse the server.
