@@ -44,6 +44,37 @@ fn nodes_that_have_all_restarted_serve_only_their_holders_until_a_leader_confirm
 }
 
 #[test]
+fn a_holder_moves_no_parcel_on_an_assumed_region_until_the_leader_has_confirmed_it() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let serve = |flags: &[&str]| {
+        let mut node = command(&file, "memnode --server 0 --size 8MiB");
+        node.args(flags).arg("--region").arg(site.region(0));
+        start(node).0
+    };
+    let node = serve(&[]);
+    format(&file, "format --seats 16 --lease-s 120");
+    let mut warden = Warden::start(pool);
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(3));
+    let client = Client::connect(pool, options).unwrap();
+    let group = eventually(|| client.join_group("job", Duration::from_secs(600)).ok());
+    let parcel = eventually(|| group.put(b"", b"old").ok());
+    let mut page = client.grab_within(Duration::from_secs(30)).unwrap();
+    warden.stop();
+    drop(node);
+
+    let _node = serve(&["--assume-current"]);
+    eventually(|| page.write(0, b"rows").ok());
+    assert!(group.put(b"", b"new").is_err());
+    assert!(client.free_parcels(&[parcel]).is_err());
+    eventually(|| client.read_parcel(&parcel, 0, &mut [0; 3]).ok());
+
+    warden.restart(pool);
+    eventually(|| group.put(b"", b"new").ok());
+    eventually(|| client.free_parcels(&[parcel]).ok());
+}
+
+#[test]
 fn a_region_that_was_assumed_current_lends_only_once_the_leader_has_told_the_other_servers() {
     let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
     let (pool, file) = (&site.pool, site.pool_file());

@@ -42,6 +42,8 @@ pub(super) struct Service<'a> {
     has_unplanned: bool,
     /// The renewal after which we last compacted.
     compacted: Instant,
+    /// Whether the region was assumed current, and no leader had confirmed that when the session began.
+    is_assumed: bool,
 }
 
 /// Tells workers of the seat's renewals, which open their validity window.
@@ -112,6 +114,7 @@ impl<'a> Service<'a> {
             planned: 0,
             has_unplanned: false,
             compacted: Instant::default(),
+            is_assumed: false,
             driver,
             conn,
             seat,
@@ -121,6 +124,7 @@ impl<'a> Service<'a> {
     /// Serves until the client closes, or has nothing left on a draining server.
     pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
+        self.is_assumed = !conn.has_caught_up() && conn.awaits_the_leader().await?;
         self.seat.renew(conn).await?;
         self.parcel_queue.resume(self.seat, self.refiller);
         let announcer = self.announcer.clone();
@@ -171,8 +175,12 @@ impl<'a> Service<'a> {
         self.seat.on_wait_list(self.conn, async |list| list.leave(self.conn).await).await
     }
 
+    /// Seals and frees wait while the region may be a copy whose original nobody has shut out. That would undo them.
     fn has_parts_to_move(&self) -> bool {
         !self.parcel_queue.is_idle()
+            && (!self.is_assumed
+                || self.conn.has_caught_up()
+                || crate::planted!("holder-seals-on-an-assumed-copy"))
     }
 
     /// Whether we have no more use for the server, and every page that we had of it is back in its ring.
