@@ -1,5 +1,7 @@
 //! The leader's answers about groups, and its count of their keep times.
 
+mod keep_times;
+
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,6 +26,22 @@ use keelring_protocol::{Branch, Connection, Event, Fault, planted};
 
 /// For how long one answer waits for a server's work. Its caller then asks again.
 pub(super) const PATIENCE: Duration = TICK.saturating_mul(2);
+
+/// Raises a server's count of used places, which was last seen at `count`, until it includes this place.
+pub(super) async fn count_place(
+    conn: &Connection,
+    place: u16,
+    mut count: u64,
+) -> Result<(), Fault> {
+    while count <= place.into() {
+        let (mut work, raised) = (WorkList::labelled("share.open"), u64::from(place) + 1);
+        let found = work.cas(conn.layout.groups_used(), count, raised);
+        work.fence();
+        let found = conn.post_and_read_counters(work).await?.word(found);
+        count = if found == count { raised } else { found };
+    }
+    Ok(())
+}
 
 impl Leader {
     pub(super) fn has_groups(&self) -> bool {
@@ -150,6 +168,7 @@ impl Leader {
         } else if !is_new {
             self.leadership.confirm().await?;
         }
+        self.store_keep_times(&attendance.joins).await?;
         self.read_groups(|groups| {
             let own = &groups.clients().get(&id).ok_or(Deposed)?.groups;
             let joined = |(name, _): &(String, _)| {
@@ -282,12 +301,7 @@ impl Leader {
             return Ok(conn.cas_all(&[opening]).await? == 1);
         }
         // A cold start fences only the places that are in use.
-        while conn.groups_used() <= place.into() {
-            let mut work = WorkList::labelled("share.open");
-            work.cas(layout.groups_used(), conn.groups_used().into(), u64::from(place) + 1);
-            work.fence();
-            conn.post_and_read_counters(work).await?;
-        }
+        count_place(conn, place, conn.groups_used().into()).await?;
         if !planted!("deposed-leader-opens") {
             self.leadership.confirm().await?;
         }
@@ -314,9 +328,10 @@ impl Leader {
     }
 
     /// A survey that is yet to come, or has failed, finds nothing. So only the committed state can prove a zero.
-    fn count_lacking(&self, groups: &Groups, id: GroupId, group: &Group) -> Option<u64> {
+    fn count_lacking(&self, id: GroupId, group: &Group) -> Option<u64> {
         let answers = |at| self.post(at).is_some();
-        let is_whole = group.exposure.has_all_copies(answers) && groups.unsurveyed().is_empty()
+        let is_whole = group.exposure.has_all_copies(answers)
+            && self.unsurveyed_for(None).is_empty()
             || planted!("uncounted-pairs-are-whole");
         self.lacking.borrow().get(&id).copied().or(is_whole.then_some(0))
     }
@@ -346,7 +361,7 @@ impl Leader {
                     .collect(),
                 lost_on: group.lost_on,
                 covered: group.exposure.covered.iter().copied().collect(),
-                lacking: self.count_lacking(groups, id, group),
+                lacking: self.count_lacking(id, group),
                 is_exposed: group.exposure.is_exposed(),
                 last_copies_on: group.exposure.last_copies_on(&self.map()),
                 may_share_racks: group.exposure.may_share_racks,

@@ -23,12 +23,15 @@ use super::bell::Bell;
 use super::shares::Post;
 use keelring_protocol::base::timing::{PAUSE, RECONNECT};
 use keelring_protocol::council::{Deposed, within};
-use keelring_protocol::layout::{ClientId, Layout};
+use keelring_protocol::layout::{ClientId, Layout, is_within_one_bit};
 use keelring_protocol::map::{self, Command, Order, Revision};
 use keelring_protocol::{Fault, Instant, planted};
 
 /// For how long one answer waits for the marks.
 const MARKING_MAX: Duration = PAUSE.saturating_mul(2);
+
+/// How often a mark is checked while no decision is made.
+const CHECK_PERIOD: Duration = Duration::from_secs(60);
 
 /// A round asks so many more servers than it needs, and so waits for none of the slowest.
 const SPARE: usize = 8;
@@ -211,6 +214,7 @@ impl Leader {
     /// Raises one server's mark, at first and whenever somebody waits for that.
     pub(super) async fn keep_mark(&self, post: &Post) -> Result<Infallible, Fault> {
         let (conn, mut word, mut published) = (&post.conn, 0, None);
+        let mut is_check_due = false;
         let told = || self.told.borrow().get(&conn.server).copied();
         // The tender compares the server with the log first.
         while told().is_none() || self.has_lost_its_mark(conn.server) {
@@ -224,19 +228,39 @@ impl Leader {
                 published = Some(map::publish(conn, &map).await?.map.revision());
             }
             // A crash here leaves a decision that is not confirmed, and that the next leader marks.
-            while word != mark {
+            if word != mark || is_check_due {
                 let mut work = WorkList::labelled("close.note");
                 let found = work.cas(Layout::MARK_WORD, word, mark);
                 let found = conn.post(work).await?.word(found);
-                if found != word && !self.leadership.state().contains(found) {
-                    self.expect_not_ahead(conn).await?;
+                let expected = std::mem::replace(&mut word, found);
+                if found != expected {
+                    if !self.leadership.state().contains(found)
+                        && !self.has_flipped(expected, found).await?
+                    {
+                        self.expect_not_ahead(conn).await?;
+                    }
+                    // A deposed leader's log goes on growing, and may have got this very mark from its successor.
+                    // Only a mark that is chosen from now on is sure to be no earlier.
+                    continue;
                 }
-                word = if found == word { mark } else { found };
+                word = mark;
             }
             post.mark.set(index);
             post.progress.ring();
             self.marks.note(conn.server, index);
-            post.unmarked.notified().await;
+            // An idle pool's mark is checked too, since a later session would take a flipped bit for a forgotten decision.
+            let (asked, runtime) = (post.unmarked.notified(), &*self.around.runtime);
+            is_check_due = within(runtime, CHECK_PERIOD, asked).await.is_none();
         }
+    }
+
+    /// Whether one bit has flipped in a mark that this session has seen. Nobody else leaves a new mark while we lead.
+    async fn has_flipped(&self, seen: u64, found: u64) -> Result<bool, Deposed> {
+        let may_have =
+            seen != 0 && is_within_one_bit(seen, found) && !planted!("flipped-mark-is-ahead");
+        if may_have {
+            self.leadership.confirm().await?;
+        }
+        Ok(may_have)
     }
 }

@@ -1,6 +1,8 @@
 //! What the leader does for one server: it publishes the map there, stamps the node after a restart,
 //! formats a region that has come up blank, and finishes the commands that died half way.
 
+mod flips;
+
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -119,6 +121,7 @@ impl Leader {
             {
                 checked_at = conn.now();
                 map::mend(conn, &map).await?;
+                self.mend_words(conn).await?;
             }
             if published != Some((map.revision(), conn.settings_word())) {
                 let Some(word) = self.reconcile(conn, &map).await? else { continue };
@@ -178,7 +181,7 @@ impl Leader {
             self.expect_not_ahead(conn).await?;
         }
         let Some(command) = self.news(conn, map, stored) else {
-            return Ok(Some(map::publish(conn, map).await?.word));
+            return flips::mend_state(conn, map::publish(conn, map).await?).await;
         };
         // A command may have been committed while we looked.
         if self.map().revision() == map.revision() {

@@ -189,7 +189,7 @@ impl Groups {
         if self.outdated_groups.contains_key(&id) {
             self.outdated_groups.insert(id, true);
         }
-        if !self.remnants.contains_key(&id) {
+        if self.remnants.get(&id).is_none_or(|it| it.name.is_empty()) {
             self.remnants.insert(id, group.label);
         }
         self.forget([id]);

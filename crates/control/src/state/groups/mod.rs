@@ -53,7 +53,7 @@ pub struct Groups {
     names: Table<String, GroupId>,
     /// The living groups to which their names do not lead.
     shadowed: Row<BTreeSet<GroupId>>,
-    /// The groups that have ended, and still have a share.
+    /// The groups that have ended, and still have a share. During a rebuild, also those that may have one.
     remnants: Table<GroupId, Label>,
     outdated_groups: Row<OutdatedGroups>,
     /// The group that has each place of each server, under the format that the map has for that server.
@@ -247,6 +247,11 @@ impl Groups {
     #[doc(hidden)]
     pub fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
         self.taken.range((server, 0)..(server + 1, 0)).map(|(_, id)| *id)
+    }
+
+    /// The highest place of a server that is taken.
+    pub fn last_place(&self, server: usize) -> Option<u16> {
+        self.taken.range((server, 0)..(server + 1, 0)).next_back().map(|(key, _)| key.1)
     }
 
     /// How many of a server's places are taken.

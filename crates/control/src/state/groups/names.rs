@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{Closing, GROUPS_MAX, Groups, INDEXES};
+use super::{Closing, GROUPS_MAX, Group, Groups, INDEXES};
 use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 use keelring_protocol::planted;
 
@@ -29,6 +29,12 @@ impl Groups {
                 && (!group.shares.is_empty() || planted!("new-group-passes-for-settled"))
                 && (keep <= group.first_keep || planted!("longer-keep-time-passes-for-settled"))
         })
+    }
+
+    /// The group of this name, if it has shares whose labels may have been written with a shorter keep time.
+    pub fn may_lack_keep_time(&self, name: &str, keep: Duration) -> Option<GroupId> {
+        let may_lack = |it: &Group| !it.shares.is_empty() && keep > it.first_keep;
+        self.named(name).filter(|&id| self.get(id).is_some_and(may_lack))
     }
 
     /// Gives a group its name, unless a later one has that.
@@ -126,7 +132,11 @@ impl Groups {
     }
 
     /// Drops what is kept about these groups, if they have ended and no server can have a share of them.
+    /// A rebuild drops nothing, since any server that is yet to be surveyed may have one.
     pub(super) fn forget(&mut self, ids: impl IntoIterator<Item = GroupId>) {
+        if self.has_forgotten() {
+            return;
+        }
         for id in ids {
             if self.get(id).is_none() && self.remains_of(id).next().is_none() {
                 self.remnants.remove(&id);

@@ -9,6 +9,9 @@
 //! instead, an empty group that is partly lost takes its name. If a server was lost too, a group of any name may
 //! have lain there. Each new group is then partly lost, until its name is closed or an operator accepts the loss.
 //!
+//! A free place still names its last group, and so proves that group's end. A rebuild keeps each such id among the remnants
+//! until the last survey, so its result is the same in whatever order the servers answer.
+//!
 //! A server that is lost before its survey may have had a share of any group, unless the marks have proved the log current.
 
 use std::collections::BTreeSet;
@@ -17,7 +20,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::exposure::come_together;
-use super::{Found, Group, Groups, INDEXES, Left, Survey, millis};
+use super::{Found, GROUPS_MAX, Group, Groups, INDEXES, Left, Survey, millis};
 use keelring_protocol::layout::{Copies, GroupId, GroupState, Label};
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
@@ -45,6 +48,11 @@ pub(in crate::state) enum Trust {
 
     /// It has every share that was opened.
     Proven,
+}
+
+/// What stands for a label that no server has shown.
+fn unknown_label() -> Label {
+    Label { name: String::new(), owner: String::new(), keep: UNKNOWN_KEEP, born: 0 }
 }
 
 impl Groups {
@@ -162,7 +170,7 @@ impl Groups {
         self.now.trust == Trust::Proven
     }
 
-    fn has_forgotten(&self) -> bool {
+    pub(super) fn has_forgotten(&self) -> bool {
         self.now.trust == Trust::Behind
     }
 
@@ -245,6 +253,9 @@ impl Groups {
 
     /// Whether a place says something that the wardens do not know.
     pub fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
+        if word.is_garbled() && self.knows_shares_on(server) {
+            return false;
+        }
         let is_behind = |group: &Group| {
             let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
             let takes_more = |copies| word.takes(copies) && !group.exposure.has(server, copies);
@@ -254,6 +265,21 @@ impl Groups {
         };
         word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
+            || word.state == GroupState::Free && self.lacks_the_end_of(word.group)
+    }
+
+    /// Whether the log has every share of this server, and so outweighs a garbled word there.
+    pub fn knows_shares_on(&self, server: usize) -> bool {
+        !self.unsurveyed.contains(&server) || self.is_proven()
+    }
+
+    /// Whether a rebuild has yet to note that this group has ended, and has room for that.
+    fn lacks_the_end_of(&self, id: GroupId) -> bool {
+        self.has_forgotten()
+            && id != GroupId::default()
+            && !self.remnants.contains_key(&id)
+            && self.remnants.len() < GROUPS_MAX
+            && !planted!("rebuild-ignores-a-free-place")
     }
 
     pub(super) fn survey(&mut self, Survey { server, mut found, proven, .. }: Survey) {
@@ -263,6 +289,7 @@ impl Groups {
         for Found { place, word, label } in found.iter().cloned() {
             let id = word.group;
             let has_ended = word.state != GroupState::Live
+                || self.remnants.contains_key(&id)
                 || self.remains_of(id).next().is_some()
                 || self.outdated_groups.get(&id) == Some(&true);
             if word.state != GroupState::Free {
@@ -284,6 +311,9 @@ impl Groups {
             // Only a committed end takes a share out of the live state.
             if has_ended {
                 self.end(id);
+                if self.lacks_the_end_of(id) {
+                    self.remnants.insert(id, unknown_label());
+                }
             }
         }
         if !found.is_empty() {
@@ -300,8 +330,7 @@ impl Groups {
     fn take_in(&mut self, id: GroupId, label: Option<Label>) {
         match (self.living.get_mut(&id), label) {
             (None, label) => {
-                let (name, owner) = Default::default();
-                let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP, born: 0 });
+                let label = label.unwrap_or_else(unknown_label);
                 self.outdo(label.born);
                 self.make(id, label, Left::Lately(self.now.serial));
             }

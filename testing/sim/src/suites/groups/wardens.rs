@@ -77,6 +77,15 @@ play!(
     wardens restored 1s; wait 90s; b join 4s; b list"
 );
 
+// No server of the group can store the longer keep time, or it is forgotten the moment that it is confirmed.
+play!("groups/keep-time-beside-a-silent-share", "3 servers, steady: a join 4s; a seal 0; [wait 0s|wardens saved]; [wait 0s|down 0 8s; wait 2s|freeze 0 8s];
+    b join 1h; leader killed 9s; a exit; b exit; wardens restored 9s; wait 90s; c start; c join 4s; c list; c read");
+
+// A group expires beside a silent server, which is surveyed first or last in a rebuild. The group stays ended.
+play!("groups/expiry-outlasts-a-rebuild", "3 servers, steady: a join 4s; a seal 0; a seal 1; a seal 2; a exit; wait 1s; down 2 20s; kept; wait 15s; holds 0 0;
+    leader killed 3s; wardens restored 3s unattended; wait 4s; leader far 50ms from [0,1|2]; recover; wait 1s;
+    b start; b join 4s; b seal 0; b:other join 4s; wait 15s; sealed 1; b list; b:other list");
+
 play!(
     "groups/forgotten-visit",
     "2 servers, steady: a join 20s; a seal 0; a leave; wait 16s; wardens saved;
