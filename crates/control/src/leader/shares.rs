@@ -113,6 +113,7 @@ impl Leader {
 
     async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
         let (conn, mut last_evicted, mut known) = (&post.conn, None, holders::Holders::default());
+        let mut checked = Vec::new();
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
@@ -130,6 +131,10 @@ impl Leader {
                     known = Default::default();
                 }
                 let holders = known.follow(conn, &words).await?;
+                if self.mend_holders(conn, (&words, holders), &mut checked).await? {
+                    (known, checked) = Default::default();
+                    continue;
+                }
                 let seats = words.iter().copied().zip(holders.iter().copied()).collect();
                 self.presence.borrow_mut().see(
                     (conn, comebacks[0]),

@@ -28,7 +28,7 @@ use crate::client::transfer::Delay;
 use crate::connection::steps;
 use crate::council::within;
 use crate::layout::{
-    Copies, Forwardings, GroupId, GroupState, Link, Slot, SlotState, Spot, short_format,
+    Copies, Forwardings, GroupId, GroupState, Link, ShareWord, Slot, SlotState, Spot, short_format,
 };
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Map, Order, Reply, Request};
@@ -332,6 +332,15 @@ async fn in_place(
     Ok(kept.map(|((parcel, born_on, _), _)| (parcel, born_on)).collect())
 }
 
+/// Reads a share's word. If a flipped bit may hide that it is live, its server counts as silent until the leader has mended that.
+async fn read_word(conn: &Connection, group: GroupId, share: Share) -> Result<ShareWord, Fault> {
+    let word = read_place(conn, share.place).await?.word;
+    match word.is_garbled_share_of(group) && !word.is(group, GroupState::Live) {
+        true => Err(Fault::Unreachable("the word of the group's share is garbled".into())),
+        false => Ok(word),
+    }
+}
+
 /// The parcels whose roots are in a share, or `None` unless that was live throughout.
 async fn list_roots(
     conn: &Connection,
@@ -339,7 +348,7 @@ async fn list_roots(
     share: Share,
 ) -> Result<Option<Roots>, Fault> {
     let server = conn.server;
-    if !read_place(conn, share.place).await?.word.is(group, GroupState::Live) {
+    if !read_word(conn, group, share).await?.is(group, GroupState::Live) {
         return Ok(None);
     }
     let may_be_ours = |word: Slot| word.stamp.group() == share.place || word.is_garbled();
@@ -378,7 +387,7 @@ async fn list_roots(
     let is_corrupt =
         has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
     // Had the group ended meanwhile, these might be the parcels of the place's next group.
-    let word = read_place(conn, share.place).await?.word;
+    let word = read_word(conn, group, share).await?;
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });
     let loss = loss.or(is_corrupt.then_some(ParcelError::Corrupt { server }));
     Ok(word.is(group, GroupState::Live).then_some(Roots { found: parcels, loss }))
