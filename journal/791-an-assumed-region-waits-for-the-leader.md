@@ -27,4 +27,4 @@ After `--assume-current`, new clients need a leader and half of the other server
 ## What is left
 
 - Wardens that had never seen the original could not shut it out, until [1103](1103-what-nobody-can-tell-apart.md).
-- A holder can free a parcel on the copy before the leader has confirmed it. If the operator then goes back to the original, that parcel is back.
+- A holder could free a parcel on the copy before the leader had confirmed it, until [a later fix](bug-original-undid-work-on-an-assumed-copy.md).

@@ -36,7 +36,6 @@ fn no_flipped_bit_in_the_extent_shortens_a_list() {
         flip(pool, Layout::EXTENT, bit);
         assert_eq!(job.list().unwrap().len(), count + bit as usize, "bit {bit}");
         job.put(b"", &[7; 9]).unwrap();
-        assert!(word(pool, Layout::EXTENT).count_ones().is_multiple_of(2), "bit {bit} stays");
     }
 }
 

@@ -220,7 +220,7 @@ impl Leader {
         while told().is_none() || self.has_lost_its_mark(conn.server) {
             conn.sleep(RECONNECT / 5).await;
         }
-        loop {
+        'marking: loop {
             self.expect_current(conn)?;
             let (index, mark, map) =
                 (self.last_decision(), self.leadership.state().mark(), self.map());
@@ -228,7 +228,7 @@ impl Leader {
                 published = Some(map::publish(conn, &map).await?.map.revision());
             }
             // A crash here leaves a decision that is not confirmed, and that the next leader marks.
-            if word != mark || is_check_due {
+            while std::mem::take(&mut is_check_due) || word != mark {
                 let mut work = WorkList::labelled("close.note");
                 let found = work.cas(Layout::MARK_WORD, word, mark);
                 let found = conn.post(work).await?.word(found);
@@ -241,7 +241,10 @@ impl Leader {
                     }
                     // A deposed leader's log goes on growing, and may have got this very mark from its successor.
                     // Only a mark that is chosen from now on is sure to be no earlier.
-                    continue;
+                    match planted!("lost-cas-repeats-an-earlier-mark") {
+                        true => continue,
+                        false => continue 'marking,
+                    }
                 }
                 word = mark;
             }

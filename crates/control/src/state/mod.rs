@@ -8,7 +8,7 @@ pub mod import;
 mod lineage;
 mod rows;
 
-use keelring_verbs::Lifetime;
+use keelring_verbs::{Level, Lifetime};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use cold_start::{Era, Findings};
@@ -16,7 +16,7 @@ pub use cold_start::{Era, Findings};
 use groups::Groups;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::council::Replicated;
-use keelring_protocol::layout::Geometry;
+use keelring_protocol::layout::{ClientId, Geometry};
 use keelring_protocol::map::Map;
 use keelring_protocol::map::{Command, Order};
 use keelring_protocol::planted;
@@ -53,6 +53,8 @@ pub struct State {
     may_be_old: Row<bool>,
     /// Whether the wardens have gone on without a proof since the log was last rebuilt.
     has_guessed: Row<bool>,
+    /// The last client for whose eviction all members were known to be fenced. It has no row before level 14.
+    fenced_everywhere: Table<(), u64>,
 }
 
 impl Replicated for State {
@@ -106,6 +108,7 @@ impl State {
         done,
         may_be_old,
         has_guessed,
+        fenced_everywhere,
     }
 
     fn changed_rows(&mut self) -> Vec<RowChange> {
@@ -183,6 +186,13 @@ impl State {
         Ok(())
     }
 
+    /// Notes that every member is fenced for this client's eviction, and so for all before it.
+    pub fn note_fences(&mut self, client: ClientId) {
+        if self.map.level() >= Level(14) {
+            self.fenced_everywhere.insert((), client.0);
+        }
+    }
+
     fn next_map(&self) -> Map {
         let mut next = (*self.map).clone();
         next.revision.0 = next.revision.0.saturating_add(1);
@@ -254,6 +264,11 @@ impl State {
     /// Whether the wardens' disks are doubted, or a server has been ahead of them.
     pub fn may_be_old(&self) -> bool {
         *self.may_be_old
+    }
+
+    /// The last client of which [that](Self::note_fences) was noted.
+    pub fn fenced_everywhere(&self) -> Option<ClientId> {
+        self.fenced_everywhere.get(&()).copied().map(ClientId)
     }
 
     /// The last run of a server's node that a leader has met.

@@ -15,6 +15,9 @@ use crate::{Branch, Connection, Fault, Instant};
 /// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.
 const LOOK_AHEAD: u64 = 2048;
 
+/// No giver is so many laps ahead of a tail, unless a bit of a counter has flipped.
+const STRAY_LAPS: u32 = 1 << 8;
+
 /// The slots that a client would like to claim.
 #[derive(Default)]
 pub struct WantedSlots<'a> {
@@ -143,6 +146,9 @@ impl Tickets {
 ///
 /// Skipped batches and quarantined slots can form a long run ahead of a tail. Tickets would pass
 /// that run only one slot at a time. A crash here leaves nothing, since no ticket is kept.
+///
+/// A flipped bit can carry a counter so far that its stamps wrap, and seem older than every slot's. The tail then skips
+/// the laps until they agree again.
 pub(super) async fn pass_occupied_slots(conn: &Connection) -> Result<(), Fault> {
     let (layout, lanes, mut work) = (&conn.layout, conn.lanes().clone(), WorkList::new());
     let len = u64::from(layout.lane_len);
@@ -159,6 +165,13 @@ pub(super) async fn pass_occupied_slots(conn: &Connection) -> Result<(), Fault> 
         let (_, stamp) = layout.locate(lane, seen.tail);
         let is_occupied = |word: &Slot| !word.may_be_filled_under(stamp);
         let run = replies.words(read).map(Slot::from_word).take_while(is_occupied).count() as u64;
+        let empty =
+            replies.words(read).map(Slot::from_word).find(|it| it.state == SlotState::Empty);
+        let laps = empty
+            .filter(|it| !it.stamp.is_before(stamp))
+            .map(|it| it.stamp.0.wrapping_sub(stamp.0));
+        let laps = laps.filter(|&it| it > STRAY_LAPS && !crate::planted!("wrapped-tail-stays"));
+        let run = laps.map_or(run, |laps| u64::from(laps) * len);
         if run > 0 {
             // If this loses, other givers are moving the tail.
             work.cas(layout.tail(lane), seen.tail, seen.tail.saturating_add(run));

@@ -1,10 +1,7 @@
 """Promise: a silent minority of the servers stops no command.
 
-Symptom: a pool has had 1,024 evictions, and every server has carried them out. One server of three stops, and the
-warden restarts. `keelring evict` is then refused.
-
-Cause: the log does not say which servers have carried an eviction out, so a new leader must reach them all before it
-forgets one (journal/bug-forgotten-eviction-missed-a-server.md).
+Trigger: a pool has had 1,024 evictions, and every server has carried them out. One server of three stops, the warden
+restarts, and an operator evicts one more client. See journal/bug-new-leader-evicted-nobody.md.
 
 With --control the warden does not restart.
 """

@@ -1,13 +1,8 @@
-"""Promise: if members choose different keep times, the longest counts, and a job that restarts in that time finds its
-parcels again. `recover` keeps all parcels and settings.
+"""Promise: if members choose different keep times, the longest counts, and `recover` keeps all parcels and settings.
 
-Symptom: a group has a keep time of 5 s, and its parcels lie on one server. While that node is stopped, a second member
-joins with an hour, which is confirmed. The warden then loses its directory, the node returns, and `recover` runs. That
-member runs throughout. When it restarts 40 s later, with a gap of 12 s, its parcels are gone.
-
-Cause: a longer keep time reaches the servers only through the labels of the group's own shares (`mend_labels` in
-crates/control/src/leader/shares.rs), and the join does not wait for those. A member that tells rebuilt wardens of its
-groups names only their ids (`Stay::Only`), and not its keep time.
+Trigger: a group has a keep time of 5 s, and its parcels lie on one server. While that node is stopped, a second member
+joins with an hour. The warden then loses its directory, the node returns, and `recover` runs. That member restarts 40 s
+later, with a gap of 12 s. See journal/bug-rebuild-forgot-a-longer-keep-time.md.
 
 Control: the node runs during the second join, and is stopped just afterwards.
 """

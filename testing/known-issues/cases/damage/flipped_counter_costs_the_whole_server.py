@@ -1,12 +1,7 @@
-"""Promise: a flipped bit in the allocator's own records can cost a lease, or leave pages out of use until a repair.
+"""Promise: a flipped bit in the allocator's own records can cost a lease, but no parcel.
 
-Symptom: one bit flips in the sequence number of one client's seat. Within a second everybody refuses the whole server,
-whose "memory went back in time". Another client loses its pages, and every parcel with one copy there is lost. `audit
---repair` cannot open the server, and the only remedy is `format --force`. With `--serial`, the bit is in one of the
-seat's 32 write serials, with the same outcome.
-
-Cause: neither word has a check, and one lower value passes for proof of a restore (crates/protocol/src/lease/word.rs,
-`explain`, and serials.rs, `is_any_undone`). The client then poisons the format word.
+Trigger: one bit flips in the sequence number of one client's seat. With `--serial`, the bit is in one of the seat's 32
+write serials. See journal/bug-flipped-counter-passed-for-a-restore.md.
 
 Control: no bit flips.
 """

@@ -1,12 +1,7 @@
-"""Promise: a group lasts while any member runs. A flipped bit in the allocator's own records can cost a lease, or
-leave pages out of use until a repair.
+"""Promise: a group lasts while any member runs.
 
-Symptom: a job has one seat, and one bit flips in that seat's holder word. The job keeps its lease and its pages, and
-reaches all wardens. About one lease later its group expires, and its parcels are gone.
-
-Cause: the word has no check, and its client never looks at it again. The leader knows a member's seat only by that
-word, and a member that has been told that it is seen stops calling (crates/control/src/leader/presence.rs, `see` and
-`tick`).
+Trigger: a job has one seat, and one bit of its id flips in that seat's holder word.
+See journal/bug-flipped-holder-word-hid-a-member.md.
 
 Control: no bit flips.
 """

@@ -1,11 +1,7 @@
-"""Promise: the answer is never `Empty` while a reachable page is free. A flipped bit leaves pages out of use only
-until `audit --repair`, and `doctor` says what to fix.
+"""Promise: the answer is never `Empty` while a reachable page is free.
 
-Symptom: one bit flips in a server's settings word. The server lends nothing from then on, and a lone client is told
-that the pool is empty while a third of it is free. `audit --repair` and `doctor` both pass.
-
-Cause: the word's state has no check. The leader's periodic check of the map compares only the copy, and so leaves a
-state that contradicts it until the map next changes (crates/protocol/src/map/store.rs, `publish_beside`).
+Trigger: one flipped bit makes a server's settings word say that the server was removed. A lone client then takes every
+page of the pool. See journal/bug-flipped-settings-word-hid-free-pages.md.
 
 Control: no bit flips.
 """

@@ -1,14 +1,7 @@
-"""Promise: a flipped bit in the allocator's own records can cost a lease, or leave pages out of use until a repair.
-Pairs outlive any one server, a group lasts while a member runs, and a list is complete or fails.
+"""Promise: pairs outlive any one server, a group lasts while a member runs, and a list is complete or fails.
 
-Symptom: one bit flips in the word of a group's share, on one server of three. Within 10 s the wardens end that group on
-all servers, although its member runs and all its parcels have two copies. Pairs that had no copy on that server are
-gone too. A job that joins the name finds it empty, with no error. Every other group of the pool is `PartlyLost` for
-good. `audit` then advises `format --force` for that server, and `audit --repair` mends nothing.
-
-Cause: a share's word has no parity bit (crates/protocol/src/layout/share.rs), and LIVE and FREE differ in one bit. The
-leader's periodic survey takes any word that is not LIVE for proof of a forgotten close, and flags all groups
-(crates/control/src/state/groups/recovery.rs, `is_news` and `survey`).
+Trigger: on one server of three, one flipped bit turns the word of a group's share from LIVE into FREE.
+See journal/bug-flipped-share-word-ended-a-group.md.
 
 Control: no bit flips.
 """

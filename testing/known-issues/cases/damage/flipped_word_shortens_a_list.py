@@ -1,15 +1,11 @@
-"""Promise: a list has all of a group's parcels, or comes with an error. A flipped bit in the allocator's own records
-can only cost a lease, or leave pages out of use.
+"""Promise: a list has all of a group's parcels, or comes with an error, and a drain loses no parcel.
 
-Symptom: after one flipped bit, a list leaves out intact parcels and reports no error.
-- By default the bit is in the word that says how far the parcel table has grown. The list stays short for good.
-- With `--share` it is in the group's id in the word of its share. The list is empty until the leader's next survey.
-- With `--drain` the first flip is followed by `server drain` and `server remove`. Both succeed, and the parcels that
-the list left out are lost, although a drain loses no parcel. The list still reports no error.
+Trigger: one bit flips.
+- By default it is in the word that says how far the parcel table has grown.
+- With `--share` it is in the group's id in the word of its share.
+- With `--drain` the first flip is followed by `server drain` and `server remove`.
 
-Cause: neither word has a parity bit (crates/protocol/src/layout/extension.rs and share.rs). Every reader of the table
-stops at the extent (crates/protocol/src/ring/table.rs, `read_table_for`). A list takes a share that is not LIVE for one
-that is yet to be opened (crates/protocol/src/client/parcels/groups/listing.rs, `list_roots`).
+See journal/bug-flipped-extent-shortened-a-list.md and journal/bug-flipped-share-word-ended-a-group.md.
 
 Control: no bit flips.
 """

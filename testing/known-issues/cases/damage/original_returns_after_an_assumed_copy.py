@@ -1,13 +1,8 @@
-"""Promise: a freed parcel never comes back, a list is complete or fails, and a server that comes back with old
-memory gives no bytes from it.
+"""Promise: a freed parcel never comes back, and a list is complete or fails.
 
-Symptom: while the wardens are down, a stopped node's region is copied to another machine, and served there with
-`--assume-current`, which is true. A job that had a lease frees one parcel there, puts others, and ends. The move is
-then called off, and the first machine's node is started with no flag. The wardens return and admit it. The freed parcel
-can be read again, the confirmed ones are gone, and the group's list shows the old state with no error.
-
-Cause: a holder resumes on an assumed region at once, and may seal and free there before any warden has recorded that
-run (crates/protocol/src/client/driver/catch_up.rs). Nothing else remembers that the copy was served.
+Trigger: while the wardens are down, a stopped node's region is copied to another machine, and served there with
+`--assume-current`. A job that had a lease tries to free one parcel there, and to put others. The move is then called
+off, and the first machine's node is started with no flag. See journal/bug-original-undid-work-on-an-assumed-copy.md.
 
 Control: the wardens run during the move, so the original is refused.
 

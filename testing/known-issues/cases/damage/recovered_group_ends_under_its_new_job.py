@@ -1,15 +1,8 @@
-"""Promise: a group lasts while any member runs, and its confirmed parcels can be read until then. A group
-that has ended stays so, and joining its name makes a new one. `recover` marks only the groups that exist.
+"""Promise: a group lasts while any member runs. A group that has ended stays so, and joining its name makes a new one.
+`recover` marks only the groups that exist.
 
-Symptom: a group expires while one server is paused. The wardens lose their disks, the server returns, and `recover`
-succeeds. The expired group lives again, so the next job of that name joins it, and stores a pair there. About 10 s
-later the wardens end the group under that running job, and the new pair is gone. A group of another name, which was
-made after `recover`, is `PartlyLost` from then on.
-
-Cause: only the log knew of the expiry. The other servers' free shares still name the group, which proves its end. But
-`is_news` ignores a free share of a group that is not on record yet, so that proof counts only if the returned server is
-surveyed first. Otherwise the next periodic survey finds it, ends the group, and flags all groups
-(crates/control/src/state/groups/recovery.rs, `is_news` and `survey`).
+Trigger: a group expires while one server is paused. The wardens lose their disks, the server returns, and `recover`
+surveys it last. The next job of that name stores a pair. See journal/bug-rebuild-revived-an-ended-group.md.
 
 Control: the wardens keep their disks.
 """

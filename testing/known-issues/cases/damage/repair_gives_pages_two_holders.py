@@ -1,13 +1,8 @@
-"""Promise: a flipped bit in the allocator's own records gives no page two holders, and `audit --repair`
-recovers only the pages of records that fail their checks.
+"""Promise: a flipped bit in the allocator's own records gives no page two holders.
 
-Symptom: a server has had one group, whose parcels have made its table grow. One bit flips in its count of used places.
-`audit` then reports missing pages, and advises `audit --repair`. That puts the pages of intact parcels into the ring,
-and calls the server sound. The parcels can still be read. When their group is closed, their pages enter the ring again,
-and two running clients overwrite each other's pages with no error.
-
-Cause: the count has no parity bit, and the audit skips the table's extensions if it is zero
-(crates/protocol/src/admin/audit.rs, `read_all_slots`). The repair frees whatever the audit has not found.
+Trigger: a server has had one group, whose parcels have made its table grow. One flipped bit turns its count of used
+places into zero, and an operator runs `audit --repair`. The group is closed, and two clients fill the server.
+See journal/bug-repair-freed-intact-parcels.md.
 
 Control: no bit flips.
 """

@@ -65,7 +65,7 @@ struct Term {
     world: Rc<World>,
     number: u64,
     era: Era,
-    state: RefCell<State>,
+    state: Rc<RefCell<State>>,
 }
 
 impl Term {
@@ -153,8 +153,8 @@ pub(crate) fn start(world: &World) {
         on_map: Box::new(|_| {}),
         warn: Box::new(move |text| trace!(first, "leader", "{text}")),
     };
-    let (era, state) = (council.current_era(), council.state.clone());
-    let leadership = Term { world: pool[0].clone(), number: term, era, state };
+    let (era, state) = (council.current_era(), Rc::new(council.state.clone()));
+    let leadership = Term { world: pool[0].clone(), number: term, era, state: state.clone() };
     let leader = Rc::new(Leader::new(Rc::new(leadership), around));
     let office = Rc::downgrade(&leader);
     trace!(world, facets[0], "leads the wardens");
@@ -163,7 +163,7 @@ pub(crate) fn start(world: &World) {
         // Its duties end with a commit that fails, but its answers may still be under way.
         std::future::pending().await
     });
-    council.leaders.borrow_mut().push(Sitting { term, office, facets });
+    council.leaders.borrow_mut().push(Sitting { term, office, state, facets });
 }
 
 /// Starts the wardens, and waits until their leader has met every server.

@@ -54,6 +54,21 @@ scene!("operators/unfenced-eviction", 0..4, |seed, traced| {
     World::run_pool(pool, traced, evict_many_beside_a_silent_server)
 });
 
+// The map is full of evictions that every server has carried out. One server then stops, and the leader changes.
+scene!("operators/next-leader-evicts", 0..2, |seed, traced| {
+    let pool = vec![Scenario { checked: false, ..Scenario::calm(seed, 24, 2, 1, 8) }; 3];
+    World::run_pool(pool, traced, async |pool| {
+        operator::start(pool, evict_many).outcome().await.expect("all servers answer");
+        pool[0].sleep(ms(2_000)).await;
+        pool[2].node.away.begin(pool[0].now(), ms(60_000));
+        crate::actors::wardens::kill(&pool[0], ms(1_000));
+        let evict = async |it: &Operator| it.commit(Command::Evict { client: 2 << 32 }).await;
+        if let Err(error) = operator::start(pool, evict).outcome().await {
+            pool[0].fail("stuck", format!("beside one silent server, an eviction gives {error:?}"));
+        }
+    })
+});
+
 scene!("operators/overtaken-addition", 0..8, |seed, traced| {
     let pool = vec![Scenario::calm(seed, 24, 2, 1, 8); 3];
     World::run_pool(pool, traced, overtake_an_addition)

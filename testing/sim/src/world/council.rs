@@ -87,6 +87,8 @@ impl Council {
 pub(crate) struct Sitting {
     pub term: u64,
     pub office: Weak<Leader>,
+    /// The log, as its warden has applied it.
+    pub state: Rc<RefCell<State>>,
     /// The leader's process, as each server sees it.
     pub facets: Vec<Rc<Process>>,
 }

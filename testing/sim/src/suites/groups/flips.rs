@@ -67,12 +67,13 @@ scene!("groups/flipped-free-place", 0..64, |seed, traced| {
 
 // The count is 2. Sessions from before and after the flip go on, and so does a new leader.
 scene!("groups/flipped-count-of-places", 0..128, |seed, traced| {
+    let before = "1 server, steady: a join 1h; a seal 0; b:other join 1h; b:other seal 0; wait 2s";
     let after = [
-        "b:other seal 0; b:third join 1h; b:third seal 0; b:third list; a list",
-        "leader killed 1s; wait 14s; c start; c join 1h; c list; counted 4",
+        "b:third join 1h; b:third seal 0; b:third list; a list",
+        "leader killed 1s; wait 14s; c start; c:other join 1h; c:other list; counted 2",
     ];
     flip(
-        (TWO_PLACES, after[seed as usize / 64 % 2]),
+        (before, after[seed as usize / 64 % 2]),
         |it| layout(it).groups_used(),
         (seed, traced),
         |_| {},
@@ -152,4 +153,33 @@ scene!("groups/flipped-mark", 0..128, |seed, traced| {
         "wait 61s; leader killed 1s; wait 5s; a close",
     ];
     flip((ONE_SERVER, after[seed as usize / 64 % 2]), |_| Layout::MARK_WORD, (seed, traced), |_| {})
+});
+
+/// The words that need no check, or that carry their own.
+const OTHER_WORDS: [fn(&Layout, u16) -> u64; 18] = [
+    |_, _| 48,
+    |layout, _| layout.head(0),
+    |layout, _| layout.tail(0),
+    |layout, _| layout.wait_list(),
+    |layout, _| layout.wait_list() + 8,
+    |layout, _| layout.wait_list() + 16,
+    |layout, _| layout.required_level(),
+    |layout, _| layout.level_in_use(),
+    |layout, _| layout.scan_start(0),
+    |layout, _| layout.long_sweeps(),
+    |layout, _| layout.group_label(0),
+    |layout, seat| layout.level(seat),
+    |layout, seat| layout.client_info(seat),
+    |_, _| Layout::COMEBACKS,
+    |_, _| Layout::BOARD_ASKS,
+    |_, _| Layout::CONFIRMED_STOP,
+    |_, _| Layout::FORMATTED_IN,
+    |_, _| Layout::FORMATTED_AT,
+];
+
+scene!("groups/flipped-other-words", 0..64 * OTHER_WORDS.len() as u64, |seed, traced| {
+    let word = OTHER_WORDS[seed as usize / 64 % OTHER_WORDS.len()];
+    let after =
+        "leader killed 1s; wait 2s; c start; c join 1h; c seal 0*8; a seal 0; a unevicted; c list";
+    flip((ONE_SERVER, after), move |it| word(&layout(it), seat(it)), (seed, traced), |_| {})
 });

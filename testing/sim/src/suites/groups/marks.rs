@@ -1,7 +1,12 @@
 //! The wardens believe their log exactly when the servers' marks prove it.
 
+use keelring_protocol::layout::Layout;
+use keelring_protocol::map::groups::Change;
+use keelring_protocol::map::{Command, Order};
+
 use super::script::variant;
 use super::stage::perform;
+use crate::base::executor::ms;
 
 // A server with a copy of each pair reboots together with the wardens. The other servers prove the log, at once or
 // once enough of them answer.
@@ -84,3 +89,24 @@ play!("groups/server-ahead-loses-its-memory", "2 servers, steady: wait 2s; warde
 // A group that has parcels can still be joined, but gets no longer keep time.
 play!("groups/join-beside-most-servers-down", "3 servers, steady: a join 10s; a seal 0; down 1,2 20s;
     [leader killed 1s|c:other cannot within 3s join 10s]; wait 2s; b within 3s join 10s; b within 3s list; b cannot within 3s join 1h");
+
+// A leader is deposed while its mark is on a slow way. Its warden applies the next leader's decisions before the reply comes.
+scene!("groups/mark-never-falls", 0..2, |seed, traced| {
+    let text = "1 server, steady: a join 1h; a seal 0; wait 2s; [leader far 600ms for 2s|leader cut 0 600ms];
+        & a:other may join 1h; wait 20ms; leader deposed 5s";
+    perform(variant(text, seed), seed, traced, false, async |stage| {
+        let (world, council) = (stage.world(), &stage.world().council);
+        let order = Order { nonce: 0, command: Command::Groups(Change::AcceptLoss) };
+        council.decide(|state| state.decide(order)).expect("there is a pool");
+        let later = council.state.borrow().mark();
+        world.node.set_word(Layout::MARK_WORD, later);
+        council.leaders.borrow()[0].state.replace(council.state.borrow().clone());
+        for _ in 0..3_000 {
+            world.sleep(ms(1)).await;
+            if world.node.word(Layout::MARK_WORD) < later {
+                world.fail("guessed", "a server's mark has fallen".into());
+            }
+        }
+        stage.play("await").await;
+    })
+});
