@@ -16,14 +16,16 @@
 
 **What the pass found.** We expected the stamp of a node that has caught up to be harmless, as the tester had found. Its scene hung. In a pool of one server nobody can vouch for the node, and the leader's session remembered the right word, so nobody stamped it again. The leader now mends that word.
 
-A flipped mark passed for a forgotten decision, and stopped all joins until a `recover` that flagged every group. The leader now replaces a mark that is one bit away from the last that its session saw, once its majority has confirmed that it still leads. It checks an idle server's mark each minute.
+A flipped mark passed for a forgotten decision, and stopped all joins until a `recover` that flagged every group. The leader now replaces a mark that is one bit away from the last that its session saw, once its majority has confirmed that it still leads. While there are groups, it checks each mark once a minute.
 
 The lanes' counters had held for the tester too. But a flip in about half of their highest 26 bits made the tail's stamps wrap, so that they seemed older than every slot's. No batch could be given to that lane again. A giver that finds no room now skips those laps.
 
 A flip in the header, or in the high bits of the format word, cost the whole server. Both are now recognised within one bit.
 
-**What is left.** A mark that flips less than a minute before the leader changes can still need `recover`. A flip together with the loss of the wardens' logs has no cure, since a rebuild must believe the servers.
+**What is left.** A flip that lowers a lane's tail hides that lane's last batches, until somebody gives to the lane. A grab can be refused meanwhile. The leader could raise the tail again, but a counter that has gone back is also the evidence of a restore. A mark that flips less than a minute before the leader changes can still need `recover`. A flip together with the loss of the wardens' logs has no cure, since a rebuild must believe the servers.
 
-**Cost.** For each server, the leader posts one more small work list in each check, and reads the used places again. That is every 10 s, or every 60 s in a wide pool. Grabs, returns, puts and reads post the same verbs as before. These are counts, and nothing was timed.
+Our first version read two words of every server in each check. That shifted the simulator's random numbers, and seed 141 of `homes/distant-comeback` then took 1.01 s for a page, just over its limit. A pool without groups now gets no further verb.
+
+**Cost.** For each server that has had a share, the leader reads one more word in each check, and the used places again. That is every 10 s, or every 60 s in a wide pool. Grabs, returns, puts and reads post the same verbs as before. These are counts, and nothing was timed.
 
 **Tests.** The scenes `groups/flipped-*` flip each of 64 bits of each kind of word. `commands/flipped_bits.rs` has the extent, and a unit test has the header.

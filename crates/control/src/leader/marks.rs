@@ -30,7 +30,7 @@ use keelring_protocol::{Fault, Instant, planted};
 /// For how long one answer waits for the marks.
 const MARKING_MAX: Duration = PAUSE.saturating_mul(2);
 
-/// How often a mark is checked while no decision is made.
+/// How often a mark is checked while there are groups, and no decision is made.
 const CHECK_PERIOD: Duration = Duration::from_secs(60);
 
 /// A round asks so many more servers than it needs, and so waits for none of the slowest.
@@ -251,9 +251,12 @@ impl Leader {
             post.mark.set(index);
             post.progress.ring();
             self.marks.note(conn.server, index);
-            // An idle pool's mark is checked too, since a later session would take a flipped bit for a forgotten decision.
+            // A later session would take a flipped bit for a forgotten decision, and its recovery would flag every group.
             let (asked, runtime) = (post.unmarked.notified(), &*self.around.runtime);
-            is_check_due = within(runtime, CHECK_PERIOD, asked).await.is_none();
+            match self.has_groups() {
+                true => is_check_due = within(runtime, CHECK_PERIOD, asked).await.is_none(),
+                false => asked.await,
+            }
         }
     }
 

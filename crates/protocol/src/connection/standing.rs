@@ -26,6 +26,8 @@ pub struct Standing {
     pub level_words: Cell<[u64; 2]>,
     /// The incarnation of the node that last caught up, as last read.
     pub caught_up: Cell<Option<u64>>,
+    /// The same word, but this goes on following it once the node has caught up.
+    pub last_stamp: Cell<u64>,
 }
 
 impl Standing {
@@ -39,6 +41,7 @@ impl Standing {
             settings_changed: Notify::default(),
             level_words: Cell::default(),
             caught_up: Cell::new(None),
+            last_stamp: Cell::default(),
         }
     }
 }
@@ -61,6 +64,7 @@ impl Connection {
 
     /// Hears of a READ of the [`CaughtUpWord`].
     pub(super) fn see_caught_up(&self, word: u64) {
+        self.standing.last_stamp.set(word);
         if !self.has_caught_up() {
             self.standing.caught_up.set(Some(word));
         }

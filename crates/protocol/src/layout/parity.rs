@@ -14,7 +14,7 @@
 //! | header | Its checksum shows which bit it was. |
 //! | format word | It passes for a review, which the next joiner calls off. |
 //! | settings word | A wrong length or serial fails the copy's checksum. The leader stores the copy again, and so it does for a wrong state. |
-//! | a lane's head and tail | Sweeps find the batches that they have passed, and givers skip the laps in which the stamps have wrapped. |
+//! | a lane's head and tail | Sweeps find the batches that a head has passed. A lower tail hides batches until the next give to its lane. Givers skip the laps in which the stamps have wrapped. |
 //! | count of used places | The leader raises it. Lists and audits do not rely on it, and a higher one costs only READs. |
 //! | caught up | It then names no start of the node, until the leader mends it. |
 //! | mark | The leader replaces one that is a bit away from the last that it saw. A later leader may ask for a recovery. |

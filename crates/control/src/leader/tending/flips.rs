@@ -31,32 +31,25 @@ pub(super) async fn mend_state(
 }
 
 impl Leader {
-    /// Mends the stamp, the count of used places, and the shares' words.
+    /// Mends the stamp, the count of used places, and the shares' words. It posts nothing to a sound server that never had a share.
     pub(super) async fn mend_words(&self, conn: &Connection) -> Result<(), Fault> {
         if self.expect_current(conn).is_err() || !conn.has_caught_up() {
             return Ok(());
         }
         // A session remembers the best that it has seen of these two, so only later ones would suffer.
-        let (layout, mut work) = (&conn.layout, WorkList::labelled("settings.read"));
-        let reads = [layout.groups_used(), layout.caught_up()].map(|at| work.read_word(at));
-        let replies = conn.post(work).await?;
-        let [count, from] = reads.map(|it| replies.word(it));
+        let (layout, from) = (&conn.layout, conn.standing.last_stamp.get());
         if let Some(to) = conn.standing.caught_up.get()
             && !CaughtUpWord(from).is_for(conn.session.server_hello().incarnation)
             && is_within_one_bit(from, to)
             && !planted!("flipped-stamp-stays")
         {
-            conn.cas_all(&[CasOp {
-                step: "settings.catch_up",
-                address: layout.caught_up(),
-                from,
-                to,
-            }])
-            .await?;
+            let (step, address) = ("settings.catch_up", layout.caught_up());
+            conn.cas_all(&[CasOp { step, address, from, to }]).await?;
         }
         if let Some(last) = self.read_groups(|it| it.last_place(conn.server))
             && !planted!("lowered-count-stays")
         {
+            let count = conn.read_words(steps::GROUP_READ, layout.groups_used(), 1).await?[0];
             count_place(conn, last, count).await?;
         }
         self.mend_shares(conn).await

@@ -179,7 +179,6 @@ const OTHER_WORDS: [fn(&Layout, u16) -> u64; 18] = [
 
 scene!("groups/flipped-other-words", 0..64 * OTHER_WORDS.len() as u64, |seed, traced| {
     let word = OTHER_WORDS[seed as usize / 64 % OTHER_WORDS.len()];
-    let after =
-        "leader killed 1s; wait 2s; c start; c join 1h; c seal 0*8; a seal 0; a unevicted; c list";
+    let after = "b free 1; b exit; leader killed 1s; wait 2s; c start; c join 1h; c seal 0*8; a seal 0; a unevicted; c list";
     flip((ONE_SERVER, after), move |it| word(&layout(it), seat(it)), (seed, traced), |_| {})
 });
