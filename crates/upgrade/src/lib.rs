@@ -9,6 +9,7 @@
 //! 3. Rebuild each server from its plan. Once any has begun that, a later run goes by the stored plans, and needs no log.
 //! 4. Hand the pool to the new wardens, whose log has never had one.
 //! 5. Publish each server.
+//! 6. Tell the wardens that the jobs may return. Until then no keep time runs.
 //!
 //! Only the module `old` reads old bytes, and only `convert` turns its types into today's.
 //! See `journal/900-one-upgrade-for-three-formats.md`.
@@ -86,6 +87,17 @@ pub struct Upgraded {
 /// Fails if a server cannot be used that is not lost, if the wardens have no leader, if a log is missing, or if another
 /// upgrade is running. Running this again is safe.
 pub async fn upgrade(
+    operator: &Operator<'_>,
+    options: &Options,
+    logs: impl AsyncFn() -> Vec<Log>,
+) -> Result<Upgraded, ChangeError> {
+    let done = convert_all(operator, options, logs).await?;
+    wardens::report_the_end(operator).await;
+    Ok(done)
+}
+
+/// Steps 1 to 5.
+async fn convert_all(
     operator: &Operator<'_>,
     options: &Options,
     logs: impl AsyncFn() -> Vec<Log>,

@@ -6,6 +6,8 @@ use futures_util::future::join_all;
 use keelring_control::state::import::OTHER_RELEASE;
 use keelring_protocol::admin::{ChangeError, Operator};
 use keelring_protocol::council::{Reach, Request, WardenList, decode, encode, within};
+use keelring_protocol::map::Command;
+use keelring_protocol::map::groups::{Attendance, Change, Stay};
 use keelring_protocol::{map, planted};
 use serde::de::DeserializeOwned;
 
@@ -105,4 +107,13 @@ pub(crate) async fn hand_over(
 pub(crate) async fn greet(operator: &Operator<'_>, servers: impl Iterator<Item = usize>) {
     join_all(servers.map(async |server| call::<()>(operator, &map::Request::Greet(server)).await))
         .await;
+}
+
+/// Attends as a client of no group, which lets the imported keep times begin. If this fails, the first job does the same.
+pub(crate) async fn report_the_end(operator: &Operator<'_>) {
+    let (client, name) = (u64::from_le_bytes(*b"import\0\0"), "upgrade".into());
+    let (stay, (joins, lease)) = (Stay::Only(Vec::new()), Default::default());
+    let attendance = Attendance { client, name, ticket: 1, call: 1, stay, joins, lease };
+    let commit = operator.commit(Command::Groups(Change::Attend { attendance, random: 0 }));
+    within(operator.runtime, PATIENCE / 5, Box::pin(commit)).await;
 }

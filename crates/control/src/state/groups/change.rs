@@ -120,7 +120,9 @@ impl Groups {
             let label = Label { name, owner: owner.into(), keep, born: self.now.serial };
             self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
         });
-        for joined in Vec::from_iter(joins).into_iter().chain(stays) {
+        let joins = Vec::from_iter(joins);
+        joins.iter().for_each(|&id| self.note_a_join(id));
+        for joined in joins.into_iter().chain(stays) {
             if self.living.contains_key(&joined) {
                 self.set_member((id, joined), true);
             }

@@ -29,7 +29,7 @@ impl State {
     pub fn tick(&mut self, tick: Tick) -> bool {
         let seen = tick.seen;
         _ = self.decide(Order { nonce: 0, command: Command::Groups(Change::Tick(tick)) });
-        let (is_upgraded, groups) = (self.has_met_every_server(), &mut self.groups);
+        let (is_upgraded, groups) = (self.has_finished_the_upgrade(), &mut self.groups);
         let is_due = |it: &Group| {
             it.was_left_by(seen) || groups.is_over(it) || is_upgraded && it.awaits_the_upgrade()
         };

@@ -1,7 +1,8 @@
 //! The groups of a pool that has just been upgraded. Their jobs have been stopped, so none has members.
 //!
 //! The wardens get the groups before the upgrade has ended, and an operator may need hours to finish one that was
-//! interrupted. So no keep time of theirs begins until the leader has met every server that is still in the pool.
+//! interrupted. So no keep time of theirs begins until the leader has met every server that is still in the pool, and has
+//! heard from a client. The command's last request counts as one. A group that a job joins waits no longer.
 
 #![expect(missing_docs, reason = "`Group` and `Groups` document the fields")]
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Exposure, Group, Groups, Left, Time, millis};
+use super::{Exposure, Group, Groups, Left, PLACEHOLDERS, Time, millis};
 use crate::state::State;
 use keelring_protocol::layout::{GroupId, Label, OutdatedGroups};
 use keelring_protocol::planted;
@@ -46,7 +47,13 @@ pub struct ImportedGroup {
 }
 
 impl State {
-    pub(super) fn has_met_every_server(&self) -> bool {
+    /// Whether the jobs can have been started again.
+    pub(super) fn has_finished_the_upgrade(&self) -> bool {
+        let has_clients = self.groups.clients.range(..PLACEHOLDERS.start).next().is_some();
+        self.has_met_every_server() && (has_clients || planted!("keep-times-run-before-the-report"))
+    }
+
+    fn has_met_every_server(&self) -> bool {
         let is_awaited = |at| self.map.latest_format_id(at).is_some() && self.run(at).is_none();
         !self.map.members().any(is_awaited) || planted!("keep-times-run-in-an-upgrade")
     }
@@ -59,6 +66,15 @@ impl Group {
 }
 
 impl Groups {
+    /// Hears that a client has joined a group by its name. That group's job is back.
+    pub(super) fn note_a_join(&mut self, id: GroupId) {
+        if self.get(id).is_some_and(Group::awaits_the_upgrade)
+            && !planted!("joined-group-awaits-the-upgrade")
+        {
+            self.living.update(id, |it| it.left = Left::Lately(self.now.serial));
+        }
+    }
+
     /// Has the keep times of some imported groups begin after a whole grace. Call this right after a tick.
     pub(super) fn end_the_upgrade(&mut self) {
         let left = Left::At(self.now.clock + (grace() - self.now.grace).max(0));

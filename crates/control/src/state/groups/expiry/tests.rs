@@ -22,8 +22,19 @@ fn era(id: u64) -> Era {
 }
 
 impl Wardens {
-    /// An upgrade has just handed over two servers, and so many groups with one share each.
+    /// A [handover](Self::after_a_handover), and the last request of its command.
     fn after_an_import(count: usize) -> Wardens {
+        let mut wardens = Wardens::after_a_handover(count);
+        wardens.attend(Attendance { client: 2, ..attendance(1, Stay::Only(Vec::new())) });
+        wardens
+    }
+
+    fn attend(&mut self, attendance: Attendance) {
+        self.command(Command::Groups(Change::Attend { attendance, random: 0 }));
+    }
+
+    /// An upgrade has just handed over two servers, and so many groups with one share each.
+    fn after_a_handover(count: usize) -> Wardens {
         let group = |id: u64| {
             let label = Label { name: id.to_string(), owner: String::new(), keep: KEEP, born: id };
             let shares = [(id as usize % 2, (id / 2) as u16)].into();
@@ -162,4 +173,26 @@ fn a_member_that_comes_and_goes_cuts_no_grace_of_an_upgrade_short() {
         let left = [SECOND, 28 * SECOND + KEEP, SECOND].map(|it| wardens.pass(it));
         assert_eq!(left, [3, 3, 0]);
     }
+}
+
+#[test]
+fn no_keep_time_runs_until_an_upgrade_has_made_its_last_request() {
+    let mut wardens = Wardens::after_a_handover(3);
+    (0..2).for_each(|server| wardens.meet(server));
+    assert_eq!([wardens.pass(SECOND), wardens.pass(3_600 * SECOND)], [3; 2]);
+    wardens.attend(attendance(1, Stay::Only(Vec::new())));
+    let left = [SECOND, 29 * SECOND + KEEP, SECOND].map(|it| wardens.pass(it));
+    assert_eq!(left, [3, 3, 0]);
+}
+
+#[test]
+fn a_group_that_its_job_has_joined_expires_beside_a_server_that_an_upgrade_has_lost() {
+    let mut wardens = Wardens::after_an_import(3);
+    wardens.meet(0);
+    wardens.pass(3_600 * SECOND);
+    let joins = vec![("0".into(), KEEP)];
+    wardens.attend(Attendance { joins, ..attendance(1, Stay::Only(Vec::new())) });
+    wardens.attend(attendance(2, Stay::Only(Vec::new())));
+    let left = [SECOND, KEEP - SECOND, SECOND, 3_600 * SECOND].map(|it| wardens.pass(it));
+    assert_eq!(left, [3, 3, 2, 2]);
 }
