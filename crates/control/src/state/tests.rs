@@ -1,6 +1,8 @@
 use keelring_protocol::SERVERS_MAX;
 use keelring_protocol::council::{decode, encode};
-use keelring_protocol::layout::{ClientId, NAME_LEN_MAX, SettingsWord};
+use keelring_protocol::layout::{
+    ClientId, Copies, Forwarding, IndexCopy, Link, NAME_LEN_MAX, SettingsWord, Spot,
+};
 use keelring_protocol::map::codec::Index;
 use keelring_protocol::map::groups::{Attendance, Change, Stay};
 use keelring_protocol::map::servers::{EARLIER_MACHINES_MAX, SERVERS_WITH_HISTORY};
@@ -123,6 +125,69 @@ fn the_largest_map_fits_its_buffer_and_a_reader_of_one_change_fetches_little_of_
         let new = state.map().sections().into_iter().filter(|section| !before.contains(section));
         assert!((1..most).contains(&new.flatten().count()));
     }
+}
+
+/// Gives every server a forwarding, with as many copies of its index as the map allows.
+fn forward_all(state: &mut State) -> Result<(), String> {
+    let map = state.map().clone();
+    let forwarding = |number: usize| {
+        let nonce = fastrand::u64(1 << 63..);
+        let copy = |at: usize| {
+            let link = Link { server: (1_000 + at) as u16, slot: 1 << 24, stamp: u32::MAX };
+            IndexCopy { root: Spot { link, format: u16::MAX }, nonce }
+        };
+        let kinds = [Copies::One, Copies::Two].into_iter().skip(number % 3);
+        Forwarding {
+            index: (0..map.index_copies()).map(copy).collect(),
+            buckets: 1 << 20,
+            is_moving: number % 2 == 1,
+            has_strays: number % 5 > 1,
+            stray_kinds: kinds.collect(),
+            ..Forwarding::default()
+        }
+    };
+    let changes = map.numbers().map(|at| (at, Some(forwarding(at)))).collect();
+    apply(state, Command::Forward { changes })
+}
+
+fn expect_whole_copy(state: &mut State) {
+    for client in 0..=EVICTIONS_MAX as u64 {
+        state.map.obey(&Command::Evict { client: !client }).unwrap();
+    }
+    let whole = state.map().encode([0, 0]);
+    assert!(whole.len() <= SettingsWord::BUFFER_LEN, "{}", whole.len());
+    assert!(Index::decode(&whole[..1024], [0, 0]).is_some());
+    assert!(read(&whole, [0, 0]).as_ref() == Some(state.map()));
+}
+
+#[test]
+fn the_largest_pool_can_move_the_parcels_of_all_its_servers() {
+    let file = (0..SERVERS_MAX).map(|at| format!("memory-{at:04}.b.datacenter.example:7400"));
+    let file = Vec::from_iter(file);
+    let mut state = created(&Vec::from_iter(file.iter().map(String::as_str)));
+    for (&server, entry) in &mut state.map.servers {
+        let (id, place, earlier) = (fastrand::u64(..), fastrand::u64(..), vec![u16::MAX]);
+        entry.format = Some(FormatRecord { revision: Revision(9), id, place, pages: !0, earlier });
+        entry.rack = format!("r{:03}", server % 50);
+    }
+    state.take_changes();
+    let most = Some(Limit::Pages(u64::MAX));
+    let mut limits = (0..).map(|job| apply(&mut state, limit(&format!("{job:064}"), most)));
+    assert!(limits.find_map(Result::err).unwrap().contains("map is full"));
+    apply(&mut state, Command::Silent { servers: (0..512).collect() }).unwrap();
+    forward_all(&mut state).unwrap();
+    (0..SERVERS_MAX).step_by(100).for_each(|server| remove(&mut state, server));
+    expect_whole_copy(&mut state);
+}
+
+#[test]
+fn a_pool_of_long_and_unlike_names_grows_only_while_all_its_parcels_can_move() {
+    let (mut state, mut chance) = (created(&["a:1"]), fastrand::Rng::with_seed(1));
+    let mut name = || String::from_iter((0..200).map(|_| chance.alphabetic()).chain(['é']));
+    let refusal = (1..).find_map(|server| add(&mut state, server, &name()).err());
+    assert!(refusal.unwrap().contains("map is full") && state.map().members().count() > 300);
+    forward_all(&mut state).unwrap();
+    expect_whole_copy(&mut state);
 }
 
 #[test]

@@ -12,6 +12,17 @@ use crate::planted;
 impl Map {
     /// The revision is already that of the command. A refusal may leave half of the change.
     pub fn obey(&mut self, command: &Command) -> Result<(), String> {
+        use Command::{Add, Limit, Rack, Reserve, TeamLimit};
+        let may_grow = matches!(
+            command,
+            Add { .. } | Limit { .. } | Rack { .. } | Reserve { .. } | TeamLimit { .. }
+        );
+        let before = may_grow.then(|| self.clone());
+        self.change(command)?;
+        before.map_or(Ok(()), |before| self.expect_room_for_repairs(&before))
+    }
+
+    fn change(&mut self, command: &Command) -> Result<(), String> {
         let now = self.revision;
         match *command {
             Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
@@ -137,7 +148,7 @@ impl Map {
         }
         teams.iter().try_for_each(|(pattern, &pages)| map.teams.set(pattern, Some(pages)))?;
         limits.iter().try_for_each(|(pattern, &limit)| map.limits.set(pattern, Some(limit)))?;
-        map.expect_room().map(|()| map)
+        map.expect_room_for_repairs(&Map::default()).map(|()| map)
     }
 
     /// Takes the revision past all that wardens before this era can have given out. A silent server may have one.

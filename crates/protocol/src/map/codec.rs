@@ -2,13 +2,14 @@
 //!
 //! The first section has the limits, the second the evictions, the third the forwardings, and each further one 32 servers. A
 //! reader fetches only the sections whose digests are new to it, so a change costs it about as much
-//! in a large pool as in a small one.
+//! in a large pool as in a small one. A [packed](super::packed) copy has an empty section before those of its servers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::packed::{PackedForwarding, pack_servers, unpack_servers};
 use super::servers::{ADDRESS_LEN_MAX, Entry, Revision};
 
 use super::view::Map;
@@ -69,13 +70,23 @@ impl Map {
             &self.wardens,
             &self.guesses,
         ));
+        let (evictions, lists) =
+            (encode(&self.evictions), (&self.silent, &self.outdated_groups, &self.superseded));
+        if self.is_packed() {
+            let forwardings = Vec::from_iter(self.forwardings.iter().map(PackedForwarding::new));
+            let first = [rules, evictions, encode(&(forwardings, lists)), Vec::new()];
+            let servers = self.blocks().map(|it| encode(&pack_servers(it)));
+            return first.into_iter().chain(servers).collect();
+        }
+        let servers = self.blocks().map(|it| encode(&Vec::from_iter(it)));
+        [rules, evictions, encode(&(&self.forwardings, lists))].into_iter().chain(servers).collect()
+    }
+
+    /// The servers of each section.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = impl Iterator<Item = (&usize, &Entry)>> {
         let end = self.servers.last_key_value().map_or(0, |(last, _)| last + 1);
-        let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
-            encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
-        });
-        let forwardings =
-            encode(&(&self.forwardings, &self.silent, &self.outdated_groups, &self.superseded));
-        [rules, encode(&self.evictions), forwardings].into_iter().chain(servers).collect()
+        let block = |first| self.servers.range(first..first + SERVERS_IN_A_SECTION);
+        (0..end).step_by(SERVERS_IN_A_SECTION).map(block)
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -96,11 +107,20 @@ impl Map {
         };
         let (level, pool_id, key_reload, reserved, limits, teams, wardens, guesses) =
             decode(rules)?;
-        let (forwardings, silent, outdated_groups, superseded) = decode(forwardings)?;
         let mut servers = BTreeMap::new();
-        for block in blocks {
-            servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
-        }
+        let (forwardings, (silent, outdated_groups, superseded)) = if let [[], blocks @ ..] = blocks
+        {
+            for block in blocks {
+                servers.extend(unpack_servers(decode(block)?)?);
+            }
+            let (packed, lists) = decode::<(Vec<_>, _)>(forwardings)?;
+            (packed.into_iter().map(PackedForwarding::unpack).collect::<Option<_>>()?, lists)
+        } else {
+            for block in blocks {
+                servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
+            }
+            decode(forwardings)?
+        };
         let evictions = decode(evictions)?;
         let &Index { history, revision, .. } = index;
         Some(Map {

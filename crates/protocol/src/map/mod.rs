@@ -16,8 +16,10 @@ mod guess;
 mod guesses;
 #[doc(hidden)]
 pub mod import;
+mod packed;
 mod region_run;
 mod request;
+mod room;
 mod rules;
 #[doc(hidden)]
 pub mod servers;

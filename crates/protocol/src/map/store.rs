@@ -9,6 +9,7 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::codec::Index;
+use super::room::PACKING;
 use super::view::Map;
 use crate::base::timing::LEASE;
 use crate::layout::{Layout, SETTINGS_WORD, ServerState, SettingsWord};
@@ -199,6 +200,11 @@ pub async fn try_store(
     let _no_guess = (!planted!("guess-outlasts-a-claim")).then(|| conn.own.guesses.ban());
     let claim = seen.with_next_claim();
     let mut work = WorkList::labelled("settings.claim");
+    // A server may have missed the rise of the level. An older release would take a packed copy for damaged, and replace it.
+    let [required, _] = conn.standing.level_words.get();
+    if Layout::decode_level(required) < PACKING && map.is_packed() {
+        work.cas(conn.layout.required_level(), required, Layout::encode_level(PACKING));
+    }
     let found = work.cas(SETTINGS_WORD, seen.word(), claim.word());
     if conn.post(work).await?.word(found) != seen.word() {
         return Ok(None);

@@ -5,25 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use keelring_verbs::Level;
 use serde::{Deserialize, Serialize};
 
-use super::guess::{GUESSES_MAX, Guess};
-use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
-use super::servers::{
-    ADDRESS_LEN_MAX, AddedServers, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY,
-};
+use super::guess::Guess;
+use super::rules::{Evictions, Limit, Limits};
+use super::servers::{ADDRESS_LEN_MAX, AddedServers, Entry, FormatRecord, Revision};
 use super::teams::{Team, Teams};
-use crate::layout::{ClientId, Forwardings, OutdatedGroups, ServerState, SettingsWord};
+use crate::layout::{ClientId, Forwardings, OutdatedGroups, ServerState};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
-
-/// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
-/// evictions, the guesses, and the servers' earlier formats.
-const ROOM: usize = SettingsWord::BUFFER_LEN
-    - 1024
-    - 8 * EVICTIONS_MAX
-    - Guess::LEN * GUESSES_MAX
-    - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
-
-/// The most bytes that a forwarding takes in a copy, apart from its doubts.
-const FORWARDING_LEN: usize = 104;
 
 /// So many low bits of a revision count the commands since the last cold start.
 pub(super) const COMMAND_BITS: u32 = 32;
@@ -398,26 +385,5 @@ impl Map {
     /// knew only those then cannot tell whether it was meant.
     pub fn may_have_forgotten(&self, known: u64) -> bool {
         self.evictions.forgotten > known
-    }
-
-    /// Fails unless the map will fit its buffer, whatever is evicted, formatted or removed.
-    pub fn expect_room(&self) -> Result<(), String> {
-        let servers = self.servers.values().map(Entry::room);
-        let reserved = self.reserved.values().map(|address| Entry::FIXED_LEN + address.len());
-        let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());
-        let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
-        let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
-        (servers.chain(reserved).chain(limits).sum::<usize>()
-            + self
-                .forwardings
-                .values()
-                .map(|it| FORWARDING_LEN + 8 * it.doubted.len())
-                .sum::<usize>()
-            + 8 * self.outdated_groups.len()
-            + 2 * self.silent.len()
-            + super::RegionRun::LEN * self.superseded.len()
-            <= ROOM)
-            .then_some(())
-            .ok_or(why.into())
     }
 }

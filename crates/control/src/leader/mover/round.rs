@@ -23,7 +23,6 @@ use super::copier::Copier;
 use super::indexes::Loaded;
 use super::jobs::Jobs;
 use super::moved_parts::MovedPart;
-use super::sight::INDEX_COPIES_MAX;
 use crate::moved_parts::parts_of;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Spot};
@@ -206,7 +205,7 @@ impl Mover<'_> {
         {
             let is_apart =
                 |it: &IndexCopy| sight.map.are_apart(it.root.server(), old.root.server());
-            if copies.len() < INDEX_COPIES_MAX && copies.iter().all(is_apart) {
+            if copies.len() < sight.index_copies && copies.iter().all(is_apart) {
                 copies.push(*old);
             }
         }

@@ -25,9 +25,6 @@ const SLOWNESS: Duration = Duration::from_millis(20);
 const BACKLOG: Duration = Duration::from_secs(1);
 const NARROWNESS: Duration = Duration::from_secs(120);
 
-/// The most stored indexes of one forwarding.
-pub(super) const INDEX_COPIES_MAX: usize = 3;
-
 #[derive(Default)]
 pub(super) struct Sight {
     pub map: Rc<Map>,
@@ -39,6 +36,8 @@ pub(super) struct Sight {
     pub silent: BTreeSet<usize>,
     /// The draining servers on which the last survey found no copy of a pair.
     pub without_pairs: BTreeSet<usize>,
+    /// The most stored indexes of one forwarding.
+    pub index_copies: usize,
     /// Until when each host with a narrow link counts as slow.
     narrow: RefCell<BTreeMap<usize, Instant>>,
     /// Whether the map's servers have changed since the last look at them.
@@ -75,7 +74,9 @@ impl Sight {
         let without_pairs = std::mem::take(&mut self.without_pairs);
         let mut narrow = std::mem::take(&mut self.narrow);
         narrow.get_mut().retain(|_, until| now < *until);
-        *self = Sight { map, conns, silent_at, silent, without_pairs, narrow, is_stale: false };
+        let (index_copies, is_stale) = (map.index_copies(), false);
+        *self =
+            Sight { map, conns, silent_at, silent, without_pairs, index_copies, narrow, is_stale };
         !is_same
     }
 
@@ -172,7 +173,7 @@ impl Sight {
             servers[..at].iter().all(|&it| self.map.are_apart(it, server))
         };
         (
-            servers.iter().enumerate().filter(is_first).count().min(INDEX_COPIES_MAX),
+            servers.iter().enumerate().filter(is_first).count().min(self.index_copies),
             servers.len().min(2),
         )
     }
