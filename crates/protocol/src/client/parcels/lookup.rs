@@ -22,7 +22,7 @@ use super::remote::{
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Copies, Forwarding, Forwardings, Name, ShareWord, Spot, Strays};
+use crate::layout::{Copies, Forwarding, Forwardings, Link, Name, ShareWord, Spot, Strays};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -48,6 +48,11 @@ pub(super) struct Finding {
 }
 
 impl Finding {
+    /// The places at which the part is missing.
+    pub fn gaps(&self) -> Vec<Link> {
+        self.lacks.iter().map(|(copy, _)| copy.link).collect()
+    }
+
     fn has(&self, goal: Goal) -> bool {
         goal == Goal::Whole && self.found.last().is_some_and(FoundPart::is_whole)
     }
@@ -87,12 +92,13 @@ impl<'a, R: Remote> Lookup<'a, R> {
             .filter(|forwarding| !forwarding.index.is_empty())
     }
 
-    /// Gives those of the copies that have moved their new places. Names the forwardings that cannot be read.
+    /// Gives those of the copies that have moved their new places. Names the forwardings whose latest indexes cannot be
+    /// read, and goes by older ones for those.
     pub async fn locate<'b>(
         &self,
         copies: impl Iterator<Item = &'b mut Sought>,
     ) -> Result<BTreeMap<u16, Failure>, R::Error> {
-        Ok(self.consult(copies, Goal::All).await?.0)
+        Ok(self.consult(copies, Goal::Whole).await?.0)
     }
 
     /// The same, which also gives their stray moved parts. A reader tries older indexes if it cannot have the latest.

@@ -140,6 +140,34 @@ impl Sessions {
         Ok(())
     }
 
+    /// A map that has each server which has lent a page, or its reserved number. More than half of the members store
+    /// that first, so this asks until it has such a majority as witnesses, or else all of them.
+    async fn map_with_all_additions(&self) -> Result<Map, Failure> {
+        let own = self.settings().clone();
+        let ask = async |server| {
+            let read = async |conn: &Rc<Connection>| map::load_testimony(conn, &own).await;
+            (server, self.on_server(server, SILENCE_MAX, read).await)
+        };
+        let mut answers = FuturesUnordered::from_iter(self.pool().map(ask));
+        let (mut known, mut witnesses, mut silence) = (own.clone(), Vec::new(), None);
+        while let Some((server, answer)) = answers.next().await {
+            match answer {
+                Ok((copy, is_witness)) => {
+                    known.advance(&copy.map);
+                    witnesses.extend(is_witness.then_some(server));
+                }
+                Err(why) => silence = silence.or(Some(why)),
+            }
+            witnesses.retain(|&at| known.lists(at));
+            if 2 * witnesses.len() > known.members().count() + known.reservations()
+                && !crate::planted!("absence-needs-every-server")
+            {
+                return Ok(known);
+            }
+        }
+        silence.filter(|_| !crate::planted!("minority-proves-an-absence")).map_or(Ok(known), Err)
+    }
+
     /// The map that a server had at the last READ of its counters, if that is newer than ours. The driver
     /// has then seen the same word, and is about to follow.
     pub async fn newer_map(&self, conn: &Connection) -> Result<Option<Map>, Fault> {
@@ -223,7 +251,6 @@ impl Remote for Sessions {
     }
 
     /// A new server may have taken the number since we last heard, and may have parcels already.
-    /// Any one server may be alone in knowing that, so each of them is asked.
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
         if self.known.has(server) {
             let is_drained = self.is_drained(server).await;
@@ -235,18 +262,7 @@ impl Remote for Sessions {
                 false => Ok(false),
             };
         }
-        let copies = self.pool().map(|other| {
-            self.on_server(other, SILENCE_MAX, async |conn| {
-                conn.read_counters().await?;
-                map::load(conn).await
-            })
-        });
-        let copies = join_all(copies).await;
-        let mut known = self.settings().clone();
-        for copy in copies {
-            known.advance(&copy?.map);
-        }
-
+        let known = self.map_with_all_additions().await?;
         self.expect_undisputed(server)?;
         // They may all have missed the end of an addition.
         let is_reserved =
@@ -262,7 +278,7 @@ impl Remote for Sessions {
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
         let &Denial { server, format_id, ref sources, ref premise } = denial;
         if format_id.is_none() && !self.known.has(server) {
-            // Every server was asked.
+            // Most servers were asked.
             return premise.expect_in(&self.forwardings());
         }
         let caught_up = async |conn: &Rc<Connection>| has_caught_up(conn).map(|()| conn.clone());

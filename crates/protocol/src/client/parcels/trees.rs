@@ -47,6 +47,10 @@ pub(super) trait Freer {
     async fn free_parts(&self, parts: Vec<Placed>) -> Result<(), Failure>;
 }
 
+/// The lots of one call's parcels that are freed for good, with whether each parcel was gone already.
+#[derive(Default)]
+pub(super) struct Felled(RefCell<BTreeMap<usize, Vec<bool>>>);
+
 /// One attempt to free some parts.
 pub(super) struct Felling<'a, F: Freer> {
     freer: &'a F,
@@ -71,9 +75,28 @@ impl<'a, F: Freer> Felling<'a, F> {
 
     /// Frees parcels, and says of each whether it was gone already.
     pub async fn free(&self, references: &[ParcelRef]) -> Result<Vec<bool>, Failure> {
-        let roots = Vec::from_iter(references.iter().map(Sought::roots));
-        let gone = self.free_trees(&roots, LEVELS_MAX).await?;
-        self.put_off.take().map_or(Ok(gone), Err)
+        self.go_on(references, &Felled::default()).await
+    }
+
+    /// The same, but passes over what earlier attempts have `felled`. So a long free outlasts any number of moves.
+    pub async fn go_on(
+        &self,
+        references: &[ParcelRef],
+        felled: &Felled,
+    ) -> Result<Vec<bool>, Failure> {
+        let mut put_off = None;
+        for (number, lot) in references.chunks(READS_MAX).enumerate() {
+            if felled.0.borrow().contains_key(&number) && !planted!("free-begins-again") {
+                continue;
+            }
+            let roots = Vec::from_iter(lot.iter().map(Sought::roots));
+            let gone = self.free_trees(&roots, LEVELS_MAX).await?;
+            match self.put_off.take() {
+                None => _ = felled.0.borrow_mut().insert(number, gone),
+                why => put_off = why,
+            }
+        }
+        put_off.map_or_else(|| Ok(felled.0.take().into_values().flatten().collect()), Err)
     }
 
     /// Frees copies without the parts that they link to. A damaged one is left to a repair.

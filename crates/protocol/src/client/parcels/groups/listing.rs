@@ -5,8 +5,11 @@
 //!
 //! A pair exists once its first root does, but the second stands in for that only when it is paired. So a list pairs
 //! the second root of each pair that it has found only by the first, and a later list can do without either server.
+//!
+//! A list that skips a server must leave out a pair whose other root is marked. So every list leaves out a pair of which
+//! it has seen either root marked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,6 +18,7 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 
+use super::roots::{Root, Roots, SeenParts, list_roots};
 use super::{Groups, Member};
 use crate::base::timing::{RECONNECT, SILENT_AFTER};
 use crate::client::cache::Refusal;
@@ -22,14 +26,10 @@ use crate::client::parcels::lookup::Lookup;
 use crate::client::parcels::remote::Sought;
 use crate::client::parcels::rootless::{Pairing, pair_all};
 use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
-use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
-use crate::connection::steps;
 use crate::council::within;
-use crate::layout::{
-    Copies, Forwardings, GroupId, GroupState, Link, Slot, SlotState, Spot, short_format,
-};
+use crate::layout::{Copies, Forwardings, GroupId, Spot, short_format};
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Map, Order, Reply, Request};
 use crate::ring::SlotRef;
@@ -54,14 +54,6 @@ pub struct Listing {
     pub loss: Option<ParcelError>,
 }
 
-/// The roots of one share.
-#[derive(Default)]
-struct Roots {
-    /// Each has the number of its forwarding, and its place if it is a moved part.
-    found: Vec<(ListedParcel, u16, Option<Link>)>,
-    loss: Option<ParcelError>,
-}
-
 fn have_same_indexes(one: &Forwardings, other: &Forwardings) -> bool {
     one.values().flat_map(|it| &it.index).eq(other.values().flat_map(|it| &it.index))
 }
@@ -71,7 +63,12 @@ fn unreachable(servers: Vec<usize>) -> Failure {
 }
 
 impl Groups {
-    pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
+    pub async fn list(
+        &self,
+        member: &Member,
+        seen: &SeenParts,
+        until: Instant,
+    ) -> Result<Listing, Failure> {
         let mut lookup = Lookup::new(&*self.sessions, ServerSet::default());
         let (mut record, forwardings) = self.record(member, until).await?;
         // Every server that still has a share may have missed a move.
@@ -81,7 +78,10 @@ impl Groups {
 
         self.sessions.expect_no_dispute()?;
         let began = self.now();
-        let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
+        // Only moves make a list begin again, and others need not pay for remembering.
+        let seen = Some(seen)
+            .filter(|_| !lookup.forwardings.is_empty() && !planted!("list-reads-all-again"));
+        let (lists, skipped) = self.read_shares((member.id, &record), &lookup, seen, until).await?;
         let patience = SILENT_AFTER + (self.now() - began);
         let shares = record.shares.iter().map(|it| it.0);
         let read = Vec::from_iter(shares.filter(|it| !skipped.contains(it.server)));
@@ -97,10 +97,17 @@ impl Groups {
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
         let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeMap::new());
+        let mut marked = BTreeSet::new();
         for Roots { mut found, loss } in lists.into_iter().flatten() {
             while !found.is_empty() {
                 let some = found.split_off(found.len().saturating_sub(8 * READS_MAX));
-                for (parcel, born_on) in in_place(&lookup, member.id, some).await? {
+                for Root { parcel, born_on, is_marked, .. } in
+                    in_place(&mut lookup, member.id, some).await?
+                {
+                    if is_marked {
+                        marked.insert(parcel.reference);
+                        continue;
+                    }
                     let (reference, mut is_new) = (parcel.reference, true);
                     if let Some(twin) = reference.twin {
                         let has_second = pairs.entry(reference).and_modify(|_| is_new = false);
@@ -111,6 +118,10 @@ impl Groups {
                 self.sessions.runtime.yield_now().await;
             }
             all.loss = all.loss.or(loss);
+        }
+        if !marked.is_empty() && !planted!("half-freed-pair-is-listed") {
+            all.parcels.retain(|it| !marked.contains(&it.reference));
+            pairs.retain(|it, _| !marked.contains(it));
         }
         let lone = pairs.into_iter().filter_map(|(it, has_second)| (!has_second).then_some(it));
         if !planted!("listed-pair-stays-unpaired") {
@@ -163,9 +174,9 @@ impl Groups {
     /// Reads enough of a group's shares to have every root, and names the servers of the others.
     async fn read_shares(
         &self,
-        group: GroupId,
-        record: &GroupRecord,
+        (group, record): (GroupId, &GroupRecord),
         lookup: &Lookup<'_, Sessions>,
+        seen: Option<&SeenParts>,
         until: Instant,
     ) -> Result<(Vec<Option<Roots>>, ServerSet), Failure> {
         let read = async |share: Share| {
@@ -175,7 +186,7 @@ impl Groups {
                     return Err(Fault::Unreachable("it has another format".into()));
                 }
                 Ok((
-                    list_roots(conn, group, share).await?,
+                    list_roots(conn, group, share, seen).await?,
                     self.sessions.forwardings_on(conn).await?,
                 ))
             };
@@ -296,90 +307,53 @@ async fn next_failure(lookup: &Lookup<'_, Sessions>, known: &mut ServerSet) {
     }
 }
 
-/// Leaves out the roots that a move has or may have replaced, and the moved parts that no index has. Each of the others
-/// comes with the server on which it was first sealed.
+/// Leaves out the roots that a move has or may have replaced, and the moved parts that no index has.
+///
+/// No root outlasts a confirmed free unless it is such a moved part. So like a reader, this makes do with an older index
+/// or with none, and fails only for a moved part that it cannot judge.
 async fn in_place(
-    lookup: &Lookup<'_, Sessions>,
+    lookup: &mut Lookup<'_, Sessions>,
     group: GroupId,
-    roots: Vec<(ListedParcel, u16, Option<Link>)>,
-) -> Result<Vec<(ListedParcel, u16)>, Failure> {
-    let mut copies = Vec::from_iter(roots.iter().map(|(parcel, forwarding, _)| {
-        let both = Sought::roots(&parcel.reference);
-        if both[0].name.forwarding == *forwarding { both[0] } else { both[both.len() - 1] }
+    roots: Vec<Root>,
+) -> Result<Vec<Root>, Failure> {
+    let copies = Vec::from_iter(roots.iter().map(|root| {
+        let both = Sought::roots(&root.parcel.reference);
+        if both[0].name.forwarding == root.born_on { both[0] } else { both[both.len() - 1] }
     }));
     // A read of an index stays with the copy that it has begun on, so it begins again if that one's server falls silent.
     let mut has_failed = ServerSet::default();
-    let failures = loop {
+    let (copies, failures) = loop {
         let mut located = copies.clone();
         let locating = Box::pin(lookup.locate(located.iter_mut()));
         let outcome = match select(locating, pin!(next_failure(lookup, &mut has_failed))).await {
-            Either::Left((outcome, _)) => outcome?,
+            Either::Left((outcome, _)) => outcome,
             Either::Right(_) => continue,
         };
-        copies = located;
-        break outcome;
+        match outcome {
+            Err(Failure::Refused(Refusal::Unreachable(more)))
+                if !more.without(lookup.silent).is_empty() =>
+            {
+                lookup.silent |= more;
+            }
+            outcome => break (located, outcome?),
+        }
     };
-    failures.into_values().try_for_each(Err)?;
-    let kept = roots.into_iter().zip(copies).filter(|((parcel, forwarding, moved_part), copy)| {
-        let copies = parcel.reference.twin.map_or(Copies::One, |_| Copies::Two);
+    let mut kept = Vec::new();
+    for (root, copy) in roots.into_iter().zip(copies) {
+        let is_in_place = copy.is_moved_part.then_some(copy.link) == root.moved_part;
+        let is_unjudged = !is_in_place && root.moved_part.is_some();
+        if let Some(&why) = failures.get(&root.born_on)
+            && (is_unjudged && !planted!("unjudged-root-is-unlisted")
+                || planted!("list-needs-the-latest-index"))
+        {
+            return Err(why);
+        }
+        let copies = root.parcel.reference.twin.map_or(Copies::One, |_| Copies::Two);
         let forwarding =
-            lookup.forwardings.get(&usize::from(*forwarding)).filter(|_| moved_part.is_none());
+            lookup.forwardings.get(&root.born_on.into()).filter(|_| root.moved_part.is_none());
         let is_doubted = forwarding.is_some_and(|it| it.doubted.contains(&(group, copies)))
             && !planted!("doubted-root-is-listed");
-        copy.is_moved_part.then_some(copy.link) == *moved_part && !is_doubted
-            || planted!("list-shows-a-stray")
-    });
-    Ok(kept.map(|((parcel, born_on, _), _)| (parcel, born_on)).collect())
-}
-
-/// The parcels whose roots are in a share, or `None` unless that was live throughout.
-async fn list_roots(
-    conn: &Connection,
-    group: GroupId,
-    share: Share,
-) -> Result<Option<Roots>, Fault> {
-    let server = conn.server;
-    if !read_place(conn, share.place).await?.word.is(group, GroupState::Live) {
-        return Ok(None);
+        kept.extend((is_in_place && !is_doubted || planted!("list-shows-a-stray")).then_some(root));
     }
-    let may_be_ours = |word: Slot| word.stamp.group() == share.place || word.is_garbled();
-    let mut slots = conn.read_table_for(steps::PARCEL_READ, may_be_ours).await?;
-    let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
-    let has_garbled = slots.iter().any(|at| at.word.is_garbled() && at.word.may_be_in(share.place));
-    // A freer's claim may yet be withdrawn.
-    let is_claimed = |at: &SlotRef| {
-        matches!(at.word.state, SlotState::Taking(_)) && !planted!("claimed-root-is-unlisted")
-    };
-    let is_sealed = |at: &SlotRef| at.word.state == SlotState::Full;
-    slots.retain(|at| (is_sealed(at) || is_claimed(at)) && at.word.stamp.group() == share.place);
-    let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
-    for slots in slots.chunks(READS_MAX) {
-        for (at, part) in slots.iter().zip(conn.read_parts(steps::PARCEL_READ, slots).await?) {
-            unreadable.extend((part.is_none() && is_sealed(at)).then_some(*at));
-            let link = Link { server: server as u16, slot: at.slot, stamp: at.word.stamp.0 };
-            let here = Spot::new(conn.layout.format_id, link);
-            // Readers may have been told that a marked root's parcel is gone.
-            if let Some(part) = part.filter(|it| {
-                !it.is_abandoned || it.pair.is_none() && planted!("gone-parcel-is-listed")
-            }) && let Some(reference) = ParcelRef::of_root(&part, here)
-            {
-                let (forwarding, moved_part) =
-                    (part.head().name(here).forwarding, part.birth.map(|_| link));
-                parcels.push((
-                    ListedParcel { key: part.key.unwrap_or_default(), reference },
-                    forwarding,
-                    moved_part,
-                ));
-            }
-        }
-    }
-    // A part that fails its checksum while its slot stays sealed is damaged, and may be a root.
-    let again = conn.reread_slots(steps::PARCEL_READ, &unreadable).await?;
-    let is_corrupt =
-        has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
-    // Had the group ended meanwhile, these might be the parcels of the place's next group.
-    let word = read_place(conn, share.place).await?.word;
-    let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });
-    let loss = loss.or(is_corrupt.then_some(ParcelError::Corrupt { server }));
-    Ok(word.is(group, GroupState::Live).then_some(Roots { found: parcels, loss }))
+    Ok(kept)
 }

@@ -6,11 +6,13 @@
 //! | `clerk`    | joining and leaving, and showing the wardens that the client runs |
 //! | `entering` | finding a group's share of a server, or having that opened |
 //! | `listing`  | listing and closing a group |
+//! | `roots`    | reading the roots of one share, for a list |
 
 mod clerk;
 mod entering;
 mod listing;
 mod member;
+mod roots;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -31,6 +33,7 @@ use crate::map::{Request, Wish};
 use clerk::Clerk;
 pub use listing::{ListedParcel, Listing};
 pub use member::Member;
+pub(super) use roots::SeenParts;
 
 /// The most requests that a client has under way beside its clerk's. Each takes a connection.
 const REQUESTS_MAX: usize = 8;
