@@ -8,7 +8,7 @@ use crate::client::parcels::sessions::READS_MAX;
 use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{ParcelError, ParcelRef};
 use crate::connection::steps;
-use crate::layout::{GroupId, GroupState, Link, Part, Slot, SlotState, Spot};
+use crate::layout::{GroupId, GroupState, Link, Part, ShareWord, Slot, SlotState, Spot};
 use crate::map::groups::Share;
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, planted};
@@ -54,6 +54,15 @@ pub(super) struct Roots {
 #[derive(Default)]
 pub(in crate::client::parcels) struct SeenParts(RefCell<BTreeMap<(u64, Link), Option<Root>>>);
 
+/// Reads a share's word. If a flipped bit may hide that it is live, its server counts as silent until the leader has mended that.
+async fn read_word(conn: &Connection, group: GroupId, share: Share) -> Result<ShareWord, Fault> {
+    let word = read_place(conn, share.place).await?.word;
+    match word.is_garbled_share_of(group) && !word.is(group, GroupState::Live) {
+        true => Err(Fault::Unreachable("the word of the group's share is garbled".into())),
+        false => Ok(word),
+    }
+}
+
 /// The parcels whose roots are in a share, or `None` unless that was live throughout.
 pub(super) async fn list_roots(
     conn: &Connection,
@@ -62,7 +71,7 @@ pub(super) async fn list_roots(
     seen: Option<&SeenParts>,
 ) -> Result<Option<Roots>, Fault> {
     let server = conn.server;
-    if !read_place(conn, share.place).await?.word.is(group, GroupState::Live) {
+    if !read_word(conn, group, share).await?.is(group, GroupState::Live) {
         return Ok(None);
     }
     let may_be_ours = |word: Slot| word.stamp.group() == share.place || word.is_garbled();
@@ -102,7 +111,7 @@ pub(super) async fn list_roots(
     let is_corrupt =
         has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
     // Had the group ended meanwhile, these might be the parcels of the place's next group.
-    let word = read_place(conn, share.place).await?.word;
+    let word = read_word(conn, group, share).await?;
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });
     let loss = loss.or(is_corrupt.then_some(ParcelError::Corrupt { server }));
     Ok(word.is(group, GroupState::Live).then_some(Roots { found, loss }))
