@@ -1,6 +1,6 @@
 # 1243. No refusal guarantees a place for every repair
 
-**Status:** open. This adds to [entry 891](891-a-place-for-every-slot.md), and no code has changed.
+**Status:** the second way [is fixed](bug-empty-shares-stopped-a-repair.md), and the first is open. This adds to [entry 891](891-a-place-for-every-slot.md).
 
 **What remains.** A second copy needs a page, a slot and a place for its group on the new server. The leader tries every server outside the kept copy's rack. So a repair waits for a place only if each of those that has pages and slots has run out of places.
 No data is lost by the wait, but a second failure meanwhile loses those pairs, and lists then say so. There are two ways to run out:

@@ -4,6 +4,7 @@
 mod counts;
 mod holders;
 mod places;
+mod vacating;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -175,6 +176,7 @@ impl Leader {
     async fn collect(&self, post: &Post, ender: &Ender) -> Result<Infallible, Fault> {
         let Post { conn, work, emptied, .. } = post;
         let (server, mut checked) = (conn.server, (0, Instant::default()));
+        let mut vacate_at = Instant::default();
         loop {
             let relabelled = self.read_groups(Groups::relabelled);
             let is_due =
@@ -205,6 +207,9 @@ impl Leader {
                     self.change_groups(Change::Collected { server, groups }).await?;
                 }
             }
+            if self.now() >= vacate_at {
+                vacate_at = self.vacate_places(post).await?;
+            }
             select(work.notified(), std::pin::pin!(self.sleep(pause))).await;
         }
     }
@@ -225,7 +230,9 @@ impl Leader {
             };
             conn.cas_all(&Vec::from_iter(free.iter().map(fence))).await?;
         }
-        let places = read_places(conn).await?;
+        let mut places = read_places(conn).await?;
+        self.free_vacant_places(conn, &places).await?;
+        places.retain(|at| !vacating::is_vacant(at.word) || planted!("vacant-place-is-a-share"));
         let all = places.iter().zip(read_labels(conn, &places).await?);
         let all =
             Vec::from_iter(all.map(|(at, label)| Found { place: at.number, word: at.word, label }));

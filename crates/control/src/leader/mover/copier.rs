@@ -9,11 +9,12 @@ use keelring_verbs::WorkList;
 use super::sight::{room, slot_of, spot_of};
 use crate::leader::Leader;
 use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
-use keelring_protocol::client::parcels::moves::{self, parts_per_commit};
+use keelring_protocol::client::parcels::moves::{self, Claimed, parts_per_commit};
 use keelring_protocol::client::parcels::{Reach, heads};
 use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{
-    ClientId, GroupId, IndexCopy, MOVES_MAX, Name, PAGE_SIZE, Part, SeatState, ServerState, Spot,
+    ClientId, Copies, GroupId, IndexCopy, MOVES_MAX, Name, PAGE_SIZE, Part, SeatState, ServerState,
+    Spot,
 };
 use keelring_protocol::lease::Seat;
 use keelring_protocol::ring::WantedSlots;
@@ -240,7 +241,9 @@ impl Copier {
                 count = count.min(seat.arrived.len());
             }
             let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Extensions };
-            let Ok(claims) = moves::claim_for_parts(seat, conn, share, count, reach).await? else {
+            let copies = Some(rest[0].pair.map_or(Copies::One, |_| Copies::Two));
+            let claimed = moves::claim_for_parts(seat, conn, share, (count, copies), reach).await?;
+            let Ok(Claimed { slots: claims, .. }) = claimed else {
                 break;
             };
             let held = Vec::from_iter(claims.iter().zip(rest).map(|(at, part)| {

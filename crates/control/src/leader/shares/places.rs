@@ -2,13 +2,39 @@
 //!
 //! Clients get a share only while the server has fewer than its `client_groups`. The other places are kept for repairs
 //! and drains, which need one for the indexes, and one for each group that has no share on the new copy's server.
+//! If those run out, empty shares [give theirs up](super::vacating).
+
+use std::cell::RefMut;
+use std::collections::BTreeSet;
 
 use super::{Leader, Post};
+use crate::state::groups::Groups;
 use keelring_protocol::layout::{Copies, GroupId, Layout};
 use keelring_protocol::map::groups::INDEXES;
 use keelring_protocol::planted;
 
+/// The groups for which the mover still lacks a place.
+fn waiting<'a>(post: &'a Post, groups: &Groups) -> RefMut<'a, BTreeSet<GroupId>> {
+    let mut waiting = post.turned_away.borrow_mut();
+    waiting
+        .retain(|&id| groups.get(id).is_some_and(|it| !it.shares.contains_key(&post.conn.server)));
+    waiting
+}
+
 impl Leader {
+    /// How many more free places the mover needs. The group of the indexes ends after a round that has moved nothing,
+    /// and the next round needs a place for it again.
+    pub(super) fn places_lacking(&self, post: &Post) -> usize {
+        let server = post.conn.server;
+        self.read_groups(|groups| {
+            let (waiting, indexes) = (waiting(post, groups), groups.named(INDEXES));
+            let has_a_place = |id| groups.get(id).is_some_and(|it| it.shares.contains_key(&server));
+            let is_counted = indexes.is_some_and(|it| waiting.contains(&it) || has_a_place(it));
+            let wanted = waiting.len() + usize::from(!waiting.is_empty() && !is_counted);
+            (groups.places_taken(server) + wanted).saturating_sub(post.conn.layout.groups as usize)
+        })
+    }
+
     /// Among how many places, from the first, the group gets one. `None` if it has no share, and can get none now.
     pub(in crate::leader) fn places_for(
         &self,
@@ -20,9 +46,8 @@ impl Leader {
             (post.conn.server, post.conn.layout);
         self.read_groups(|groups| {
             let has_share = |id| groups.get(id).is_some_and(|it| it.shares.contains_key(&server));
-            let mut waiting = post.turned_away.borrow_mut();
-            waiting.retain(|&id| groups.get(id).is_some() && !has_share(id));
-            let is_for_mover = waiting.contains(&group) || groups.named(INDEXES) == Some(group);
+            let is_for_mover =
+                waiting(post, groups).contains(&group) || groups.named(INDEXES) == Some(group);
             let may_take_any = is_for_mover && !planted!("repair-gets-only-a-clients-place")
                 || planted!("clients-take-the-places-for-repairs");
             let places = if may_take_any { all } else { client_groups };

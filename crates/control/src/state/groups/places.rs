@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
+use crate::state::State;
 use crate::state::rows::{RowChange, Rows, Table};
 use keelring_protocol::council::decode;
 use keelring_protocol::layout::GroupId;
@@ -64,6 +65,27 @@ impl Places {
         let others = self.bits.remove(&key).unwrap_or_default() & !(1 << bit);
         let bits = others | u128::from(is_taken) << bit;
         self.bits.extend((bits != 0).then_some((key, bits)));
+    }
+}
+
+impl State {
+    /// Takes some places of a server's format from the living groups that have them. None of those has a part, or can get one.
+    pub fn strike_off(
+        &mut self,
+        (server, format_id): (usize, u64),
+        places: impl Iterator<Item = u16>,
+    ) {
+        let groups = &mut self.groups;
+        groups.now.serial += 1;
+        for place in places.filter(|_| self.map.latest_format_id(server) == Some(format_id)) {
+            let holder = groups.holder(server, place);
+            let Some(group) = holder.and_then(|id| groups.living.get_mut(&id)) else { continue };
+            if group.shares.get(&server) == Some(&place) {
+                group.shares.remove(&server);
+                group.exposure.retire(server);
+            }
+            groups.taken.remove(&(server, place));
+        }
     }
 }
 

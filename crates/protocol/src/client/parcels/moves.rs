@@ -18,7 +18,7 @@ use super::ParcelError;
 use super::vacancies::{Reach, find_empty_slots};
 use crate::connection::CasOp;
 use crate::layout::{
-    Extent, GroupId, GroupState, Layout, Link, MOVES_MAX, Part, ShareWord, Slot, SlotState,
+    Copies, Extent, GroupId, GroupState, Layout, Link, MOVES_MAX, Part, ShareWord, Slot, SlotState,
 };
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
@@ -33,22 +33,40 @@ pub fn parts_per_commit(conn: &Connection) -> usize {
     by_record.min(geometry.parcel_slots as usize / 8).clamp(2, MOVES_MAX)
 }
 
+/// Why a sealer has got no slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unclaimed {
+    /// The seal fails.
+    Refused(ParcelError),
+    /// The share is shut, has given its place up, or was opened again for other parts. The sealer must find it anew.
+    Outdated,
+}
+
+/// Slots that have been claimed.
+#[derive(Debug, Default)]
+pub struct Claimed {
+    /// Those for the first so many parts.
+    pub slots: Vec<SlotRef>,
+    /// The share's word afterwards. While a slot stays claimed, the share keeps its place and takes no less.
+    pub word: Option<ShareWord>,
+}
+
 /// Seal 1 and 2. A crash after a claim leaves a slot that holds no page, and is quarantined
-/// with our seat. Gives the slots for the first so many parts. If there are any, [`seal`] comes next.
+/// with our seat. If there are any slots, [`seal`] comes next. The share must take parts with so many `copies`, if those are known.
 pub async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
-    count: usize,
+    (count, copies): (usize, Option<Copies>),
     reach: Reach,
-) -> Result<Result<Vec<SlotRef>, ParcelError>, Fault> {
+) -> Result<Result<Claimed, Unclaimed>, Fault> {
     let server = conn.server;
     let empty = seat.keep_during(conn, find_empty_slots(conn, count, reach)).await?;
     if empty.is_empty() {
         conn.took(Branch::TableFull);
-        return Ok(Err(ParcelError::TableFull { server }));
+        return Ok(Err(Unclaimed::Refused(ParcelError::TableFull { server })));
     }
-    let Some(tag) = seat.prepare_to_claim(conn).await? else { return Ok(Ok(Vec::new())) };
+    let Some(tag) = seat.prepare_to_claim(conn).await? else { return Ok(Ok(Claimed::default())) };
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.claim"));
     let state = SlotState::Filling(tag);
     let claim = |at: &SlotRef| {
@@ -74,9 +92,16 @@ pub async fn claim_for_parts(
     if won.len() < empty.len() {
         conn.groups.vacancies.take();
     }
-    if !ShareWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
+    let word = ShareWord::from_word(replies.word(group_word));
+    let is_open = (!word.is_shut || planted!("seal-into-a-shut-share"))
+        && (copies.is_none_or(|it| word.takes(it)) || planted!("seal-of-another-kind"));
+    if !word.is(group, GroupState::Live) || !is_open {
         conn.took(Branch::SealedTooLate);
-        return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
+        let why = match word.group == group && word.state != GroupState::Live {
+            true => Unclaimed::Refused(ParcelError::GroupEnded { server }),
+            false => Unclaimed::Outdated,
+        };
+        return seat.unclaim(conn).await.map(|()| Err(why));
     }
     if let Some((last, extent)) = extent
         && !layout.extended_slots(0..Extent(replies.word(extent)).open(layout)).contains(&last)
@@ -84,9 +109,9 @@ pub async fn claim_for_parts(
         conn.took(Branch::ExtensionClosedOnSealer);
         conn.groups.extension.set(None);
         conn.groups.vacancies.take();
-        return seat.unclaim(conn).await.map(|()| Ok(Vec::new()));
+        return seat.unclaim(conn).await.map(|()| Ok(Claimed::default()));
     }
-    Ok(Ok(won))
+    Ok(Ok(Claimed { slots: won, word: Some(word) }))
 }
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says

@@ -12,7 +12,7 @@ use keelring_verbs::InDoubt;
 
 use super::Failure;
 use super::ahead::Announcements;
-use super::moves::{self, parts_per_commit};
+use super::moves::{self, Unclaimed, parts_per_commit};
 use super::remote::Remote;
 use super::request::{PartMove, PartRequest, Placed};
 use super::sessions::Sessions;
@@ -48,7 +48,8 @@ pub(crate) struct PartQueue {
 
 /// The calls of the callers' tasks.
 impl PartQueue {
-    /// Has the server's driver do some work, in as many attempts as that takes.
+    /// Has the server's driver do some work, in as many attempts as that takes. A seal whose share
+    /// [is outdated](PartRequest::is_outdated) gives [`Failure::MOVING`].
     pub(super) async fn run(
         &self,
         sessions: &Sessions,
@@ -68,6 +69,8 @@ impl PartQueue {
             if let Either::Left(_) = select(request.done.notified(), tick).await {
                 if let Some(outcome) = request.outcome.get() {
                     return outcome;
+                } else if request.is_outdated.get() {
+                    return Err(Failure::MOVING);
                 }
                 if !request.await_body(sessions, until).await {
                     runtime.sleep_until(runtime.now() + pause).await;
@@ -199,7 +202,8 @@ impl PartQueue {
     /// Chooses the oldest request, and others of its kind.
     fn begin(&self, conn: &Connection, refiller: &Refiller) {
         let (mut waiting, mut begun) = (self.waiting.borrow_mut(), self.begun.borrow_mut());
-        let kind_of = |request: &Rc<PartRequest>| (request.share(), request.reach());
+        let kind_of =
+            |request: &Rc<PartRequest>| (request.share(), request.copies(), request.reach());
         let (kind, most) = (waiting.first().map(kind_of), parts_per_commit(conn));
         waiting.retain(|request| {
             let slots: usize = begun.iter().chain([request]).map(|it| it.slots()).sum();
@@ -229,8 +233,12 @@ impl PartQueue {
         begun: &[Rc<PartRequest>],
     ) -> Result<(), Fault> {
         let may_commit = self.announced.claim_now((conn, seat), share, begun).await?;
-        if let Err(error) = may_commit {
-            begun.iter().for_each(|request| request.outcome.set(Some(Err(error.into()))));
+        for request in begun {
+            match may_commit {
+                Err(Unclaimed::Refused(error)) => request.outcome.set(Some(Err(error.into()))),
+                Err(Unclaimed::Outdated) => request.is_outdated.set(true),
+                Ok(_) => {}
+            }
         }
         let stock = Vec::from_iter(seat.stock_of(share).filter(|_| may_commit == Ok(true)));
         let (mut stock, mut filled, mut sealed) = (&stock[..], Vec::new(), Vec::new());

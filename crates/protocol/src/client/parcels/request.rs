@@ -8,7 +8,7 @@ use super::sessions::Sessions;
 use super::vacancies::Reach;
 use crate::base::notify::Notify;
 use crate::client::cache::{Refiller, Refusal};
-use crate::layout::{GroupId, Link, Part};
+use crate::layout::{Copies, GroupId, Link, Part};
 use crate::ring::SlotRef;
 use crate::{Connection, HeldPage, Instant, LeaseId};
 
@@ -48,6 +48,8 @@ pub(super) struct PartRequest {
     pub outcome: Cell<Option<Result<Placed, Failure>>>,
     /// Whether a seal has seen its share live after its slot was FULL.
     pub was_live: Cell<bool>,
+    /// Whether a seal has found that its share must be looked for again. Its caller then has its pages.
+    pub is_outdated: Cell<bool>,
     /// Wakes the caller.
     pub done: Notify,
     /// Whether the caller has stopped waiting.
@@ -57,7 +59,18 @@ pub(super) struct PartRequest {
 impl PartRequest {
     pub fn new(work: PartMove) -> Rc<PartRequest> {
         let (supply, bodies, claim, outcome, was_live, done, is_abandoned) = Default::default();
-        Rc::new(PartRequest { work, supply, bodies, claim, outcome, was_live, done, is_abandoned })
+        let is_outdated = Cell::new(false);
+        Rc::new(PartRequest {
+            work,
+            supply,
+            bodies,
+            claim,
+            outcome,
+            was_live,
+            is_outdated,
+            done,
+            is_abandoned,
+        })
     }
 
     /// Where the part of a seal that the driver has ended may be. Without a place, no commit has won.
@@ -71,6 +84,22 @@ impl PartRequest {
             PartMove::Seal { share, .. } => Some(share),
             PartMove::Free(_) => None,
         }
+    }
+
+    /// How many copies the parts of a seal have.
+    pub fn copies(&self) -> Option<Copies> {
+        let PartMove::Seal { parts, .. } = &self.work else { return None };
+        Some(parts.first()?.0.pair.map_or(Copies::One, |_| Copies::Two))
+    }
+
+    /// The same seal, into the share as it has been found anew.
+    pub fn redirected(&self, share: (GroupId, u16)) -> Rc<PartRequest> {
+        let PartMove::Seal { lease, ref parts, .. } = self.work else {
+            unreachable!("a free has no share")
+        };
+        let next = PartRequest::new(PartMove::Seal { lease, share, parts: parts.clone() });
+        next.bodies.swap(&self.bodies);
+        next
     }
 
     /// How many slots it moves.

@@ -545,17 +545,26 @@ impl Parcels {
         let (server, mut drafts) =
             (lease.server(), if is_last { riders.take() } else { Vec::new() });
         drafts.push(draft);
-        let share =
-            self.groups.share(member, (server, copies), until).await.inspect_err(|failure| {
-                self.take_back(&drafts);
-                if !matches!(failure, Failure::Parcel(_)) {
-                    self.free_later(below.unwrap_or_default());
-                }
-            })?;
+        let give_up = |failure: &Failure| {
+            if !matches!(failure, Failure::Parcel(_)) {
+                self.free_later(below.unwrap_or_default());
+            }
+        };
+        let found = self.groups.share(member, (server, copies), until).await;
+        let mut share = found.inspect_err(|_| self.take_back(&drafts)).inspect_err(give_up)?;
         let parts = drafts.into_iter().map(|(_, part, held)| (part, held)).collect();
-        let request =
+        let mut request =
             PartRequest::new(PartMove::Seal { lease, share: (member.id, share.place), parts });
-        let mut outcome = self.queues[server].run(&self.sessions, (server, &request), until).await;
+        let mut outcome = loop {
+            match self.queues[server].run(&self.sessions, (server, &request), until).await {
+                Err(Failure::MOVING) => {}
+                outcome => break outcome,
+            }
+            let found = self.groups.share_anew(member, (share, copies), until).await;
+            share =
+                found.inspect_err(|_| request.return_pages(&self.refiller)).inspect_err(give_up)?;
+            request = request.redirected((member.id, share.place));
+        };
         // A close does not wait for claims. So a part counts only if its share is open once it is FULL.
         if outcome.is_ok() && !request.was_live.get() && !crate::planted!("seal-outlasts-a-close") {
             outcome = self.groups.expect_live(member, share, until).await.and(outcome);

@@ -85,6 +85,20 @@ impl Groups {
         select(pin!(looking), pin!(asking)).await.factor_first().0
     }
 
+    /// The same for a seal that has found an `outdated` share.
+    pub async fn share_anew(
+        &self,
+        member: &Member,
+        (outdated, copies): (Share, Copies),
+        until: Instant,
+    ) -> Result<Share, Failure> {
+        member.forget(outdated);
+        if self.now() >= until {
+            return Err(Failure::TimedOut);
+        }
+        Box::pin(self.share(member, (outdated.server, copies), until)).await
+    }
+
     /// Has the leader open the share.
     async fn enter(
         &self,
@@ -160,11 +174,16 @@ impl Groups {
             }
         }
         let count = async |conn: Rc<Connection>| {
-            let share = match member.share_on(&conn) {
-                None => find(member, &conn).await.ok()?,
-                known => known,
+            if let Some(share) = member.share_on(&conn) {
+                let place = read_place(&conn, share.place).await.ok()?;
+                if place.word.group == member.id {
+                    return Some((conn.server, place.pages()));
+                }
+                member.forget(share);
+            }
+            let Some(share) = find(member, &conn).await.ok()? else {
+                return Some((conn.server, 0));
             };
-            let Some(share) = share else { return Some((conn.server, 0)) };
             Some((conn.server, read_place(&conn, share.place).await.ok()?.pages()))
         };
         let counted = join_all(self.sessions.known.sessions().map(count)).await;
@@ -184,7 +203,8 @@ async fn find(member: &Member, conn: &Connection) -> Result<Option<Share>, Fault
     let (server, format_id) = (conn.server, conn.layout.format_id);
     let own = places.iter().find(|at| at.word.is(member.id, GroupState::Live));
     let share = own.map(|at| {
-        let [has_singles, has_pairs] = [Copies::One, Copies::Two].map(|it| at.word.takes(it));
+        let [has_singles, has_pairs] =
+            [Copies::One, Copies::Two].map(|it| at.word.takes(it) && !at.word.is_shut);
         Share { server, format_id, place: at.number, has_singles, has_pairs }
     });
     member.shares.borrow_mut().extend(share.map(|share| (server, share)));

@@ -71,6 +71,11 @@ impl Member {
         last.filter(|share| share.format_id == conn.layout.format_id)
     }
 
+    /// Forgets a share, unless a later one is known already.
+    pub(super) fn forget(&self, share: Share) {
+        self.shares.borrow_mut().retain(|_, known| *known != share);
+    }
+
     /// Notes that the group has ended.
     pub(super) fn end(&self) {
         if !self.has_ended.replace(true) {

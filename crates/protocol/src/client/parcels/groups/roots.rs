@@ -71,7 +71,8 @@ pub(super) async fn list_roots(
     seen: Option<&SeenParts>,
 ) -> Result<Option<Roots>, Fault> {
     let server = conn.server;
-    if !read_word(conn, group, share).await?.is(group, GroupState::Live) {
+    let before = read_word(conn, group, share).await?;
+    if !before.is(group, GroupState::Live) {
         return Ok(None);
     }
     let may_be_ours = |word: Slot| word.stamp.group() == share.place || word.is_garbled();
@@ -112,6 +113,9 @@ pub(super) async fn list_roots(
         has_garbled || again.iter().zip(&unreadable).any(|(now, before)| now == before);
     // Had the group ended meanwhile, these might be the parcels of the place's next group.
     let word = read_word(conn, group, share).await?;
+    if word.is(group, GroupState::Live) && !word.is_of_one_life_with(before) {
+        return Err(Fault::Unreachable("another group may have had the place meanwhile".into()));
+    }
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });
     let loss = loss.or(is_corrupt.then_some(ParcelError::Corrupt { server }));
     Ok(word.is(group, GroupState::Live).then_some(Roots { found, loss }))
