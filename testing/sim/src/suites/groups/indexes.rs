@@ -1,5 +1,10 @@
 //! No parcel is lost with an index, and none waits for an index's second copy.
 
+use keelring_protocol::Runtime;
+
+use super::stage::perform;
+use crate::base::executor::ms;
+
 // The moved part is on server 1, and its index on the three others. Server 1 may be silent when those are lost.
 play!("moves/lost-index", "5 servers, steady: a join 1h; [a seal 0|a seal 0,1|a seal 1,0]; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; [wait 0s|remove 0];
     leader killed 3s; blank 2,3,4 1s; safe; [wait 40s|down 1 60s; wait 50s; b may read 0; wait 20s]; b read 0; a tidy; a free 0; a tidy");
@@ -82,3 +87,40 @@ play!("moves/narrow-host", "4 servers, 16384 pages, 256 slots, steady: a join 1h
 // A server falls silent at any moment of a list of pairs, which needs an index. The index's other copy answers.
 play!("moves/death-in-a-list", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 9s; a far 40ms; wait 3s; a list; let N [#6];
     & wait 0s~500ms then [down|freeze] [1|2] 8s; a list; await");
+
+// The latest index lies only on the server that falls silent. The other racks' older index serves a list as it does a read.
+play!("moves/list-by-an-older-index", "3 servers, steady: a join 1h; a pair 0,1; 2 times drain % then wait 9s then add %; wait 9s; a pair 0,1; a exit;
+    b grab 1*61,2*61; wipe 0; whole 60s; wait 9s; down 0 20s; wait 5s; c join 1h; c within 5s warily list; wait 30s");
+
+// No index answers for a moved part, so a list cannot tell it from garbage.
+play!("moves/list-without-an-index", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s;
+    down 2,3,4 20s; a cannot within 9s list; wait 20s");
+
+// A power cut takes an index, and a server stays away. A new job lists the parcels that it has sealed since.
+play!("moves/new-job-beside-a-lost-index", "4 servers, steady: a join 1h; a pair 0,2; a exit; down 0 20s; wait 19s;
+    risky; blank 0,1,2 1s; blank 3 60s; wait 25s; b start; b:new join 1h; b:new insists pair 0,1; b:new within 5s list; wait 60s");
+
+// A list takes 10 s. Another group's drain changes an index every 5 s, for over a minute.
+play!("moves/long-list-in-a-drain", "2 servers, 4096 pages, 16 to a batch, 2048 slots, steady: a join 1h; 1000 times a seal 1; b:other join 1h; 20 times b:other seal 0*100;
+    a kbits 1000; leader kbits 800 to 1; drain 0; moved; a within 40s list; leader kbits 1000000 to 1; wait 60s");
+
+// The same for one free of many parcels of the draining server.
+scene!("moves/long-free-in-a-drain", 0..1, |seed, traced| {
+    let text = "2 servers, 16384 pages, 64 to a batch, 8192 slots, steady: b:other join 1h; a join 1h; 6000 times a seal 0; 40 times b:other seal 0*100;
+        a kbits 6000; leader kbits 800 to 1; drain 0; moved";
+    perform(text.into(), seed, traced, false, async |stage| {
+        let (freer, began) = (stage.runner("a"), stage.world().now());
+        let group = freer.member().expect("it has joined").id;
+        let mut references = Vec::new();
+        for parcel in stage.oracle().parcels.iter_mut().filter(|it| it.group == group) {
+            parcel.freed.begin(began);
+            references.extend(parcel.reference);
+        }
+        let client = freer.client();
+        let outcome = client.parcels.free(&references, client.process.now() + ms(90_000)).await;
+        if let Err(why) = outcome {
+            stage.world().fail("hung", format!("a long free gives {why:?}"));
+        }
+        stage.play("leader kbits 1000000 to 1; wait 60s").await;
+    })
+});
