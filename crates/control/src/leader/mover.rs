@@ -63,6 +63,10 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 const REST: u32 = 4;
 const CALM_REST: u32 = 20;
 
+/// Rounds follow one another for so long, or for so many times as long as their survey took. Then the next step begins.
+const STINT: Duration = Duration::from_secs(8);
+const STINT_PER_SURVEY: u32 = 10;
+
 /// The pause between two looks for moved parts that have been freed is so long for each moved part.
 const PRUNE_PAUSE: Duration = Duration::from_micros(30);
 
@@ -235,7 +239,7 @@ impl Mover<'_> {
         if !planted!("dead-leader-holds-for-ever") {
             self.end_hold().await?;
         }
-        unsettled.extend(jobs.groups().chain(unjudged.iter().copied()));
+        unsettled.extend(jobs.unsettled(&self.sight.map).chain(unjudged.iter().copied()));
         let lacking = |jobs: &Jobs, map: &Map| &jobs.lacking(map) | &hanging;
         if has_pairs {
             if is_told {
@@ -253,6 +257,7 @@ impl Mover<'_> {
             leader.lacking.replace(Count::new(lacking, unjudged));
         }
         self.survey_at = leader.now() + PAUSE_MIN.max(REST * took);
+        let pause_at = leader.now() + STINT.max(STINT_PER_SURVEY * took);
         while !jobs.is_empty() && self.round(&mut jobs).await? {
             self.survey_at = began;
             if has_pairs {
@@ -261,6 +266,12 @@ impl Mover<'_> {
             }
             if self.look() {
                 return Ok(());
+            } else if !jobs.is_empty() && !planted!("rounds-hold-up-all-else") {
+                // Only a survey ends a repair, and the indexes must leave the servers that are drained by now.
+                if leader.now() >= pause_at {
+                    return Ok(());
+                }
+                self.note_emptied().await;
             }
         }
         if !jobs.is_empty() {

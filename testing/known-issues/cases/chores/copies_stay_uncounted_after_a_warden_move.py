@@ -1,17 +1,9 @@
-"""After `warden move`, a pool whose parcels all have two copies keeps saying that they may not.
+"""Promise: `status` shows how much of a repair is left.
 
-Promise: `status` shows how much of a repair is left, and `doctor` says what to fix. The wardens' guide
-says to run `keelring warden move` when a warden's machine is gone for good.
+Trigger: A machine with a node and a warden dies, and the repair ends. The operator then runs `keelring warden move`,
+while the dead server is still listed.
 
-Symptom: a machine with a node and a warden dies. The repair ends, and `status --json` shows
-`lacking_a_copy` 0. The operator then moves the warden. From then on `copies_are_counted` is false,
-`status` says "the wardens are counting", the metric is NaN, so that KeelringParcelsLackACopy fires,
-and `doctor` says "lose no further server until `keelring status` shows none". That wait goes on
-while the dead server is listed, and no message says that removing it is the cure.
-
-Likely cause: the move is a cold start, after which a leader counts only once every server has answered.
-
-With --control the warden is not moved.
+See journal/bug-copies-stayed-uncounted.md. `--control` does not move the warden.
 """
 
 import keelring

@@ -1,15 +1,9 @@
-"""Promise: while one copy's server is silent, a list of a group of pairs is complete. `lacking_a_copy` of 0 says that
-every pair outlives a rack, counting its index (docs/parcels.md).
+"""Promise: while one copy's server is silent, a list of a group of pairs is complete (docs/parcels.md).
 
-Symptom: server 0 is repaired twice. The second time, only server 0 itself has a slot for the new index. `status`
-says that nothing is lacking, and `doctor` names no copy. Server 0 is then paused: every pair can be read, but the
-list gives `Unreachable`.
+Trigger: Server 0 is repaired twice. The second time, only server 0 itself has a slot for the new index. It is then
+paused. With --lose it is wiped and removed.
 
-Cause: Indexes::hanging (crates/control/src/leader/mover/indexes.rs) accepts an older index in a second rack, which a
-reader may use. A list may not: `in_place` (client/parcels/groups/listing.rs) locates with Goal::All, which takes
-only the latest index.
-
---control leaves free slots on servers 1 and 2. --lose wipes and removes server 0 in place of the pause.
+See journal/bug-list-needed-the-latest-index.md. `--control` leaves free slots on servers 1 and 2.
 """
 
 import collections

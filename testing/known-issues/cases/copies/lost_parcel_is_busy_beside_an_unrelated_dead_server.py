@@ -1,18 +1,8 @@
-"""Promise: `Gone` says that a parcel's only copy was lost, so that the job can compute it again and carry on
-(docs/parcels.md). During an outage "the other servers keep serving" (promise 5), and "a silent server
-fails only its own entries".
+"""Promise: `Gone` says that a parcel's only copy was lost, and a silent server fails only its own parcels.
 
-Symptom: a server is lost, and the operator removes it with `server remove --force --stopped`. Its parcels then read as
-`Gone`. But while any other server of the pool is down, even one that never had a part of the group, each such read and
-each free waits for its whole deadline and gives `Busy(Unreachable)`. The read's error names the removed server, which
-can never come back. The group's own list says meanwhile that the parcels are lost. A pool of hundreds of servers
-usually has one that is down.
+Trigger: A lost server is removed by force. Its parcel is read and freed while another server is down.
 
-Cause: `Sessions::is_absent` (crates/protocol/src/client/parcels/sessions.rs) asks every server for its map whenever a
-reference has a number that is not in use, and fails if one of them is silent (`copy?`). It does not ask the leader, and
-remembers nothing.
-
---control leaves the unrelated server running.
+See journal/bug-unrelated-outage-hid-a-loss.md. `--control` leaves the other server running.
 """
 
 import time

@@ -1,13 +1,9 @@
 """Promise 7: a pair's second copy is back within 60 s while there is room, so it outlives a later loss too.
 
-Three small servers have all their pages free. A larger server has been drained twice, and the parcels that moved off it
-have since been freed. Their groups still live, so each keeps its place in a small server's list of groups. One small
-server now dies. No copy of its pair is made, because the only possible host has no place for the pair's group. A second
-server's loss, over a minute later, loses the parcel.
+Trigger: Drains have filled the places of three small servers with groups whose parcels are freed since. One of a
+pair's servers dies, and later the other.
 
-Cause: a share keeps its place until its group ends (crates/control/src/leader/shares/places.rs), and a server has only
-`client_groups + parts_max` places (crates/protocol/src/layout/areas.rs). This is the second way of journal/1243.
---control closes the old groups before the first loss.
+See journal/bug-empty-shares-stopped-a-repair.md. `--control` closes the old groups before the first loss.
 """
 
 import time

@@ -1,15 +1,8 @@
 """Promise 7: a pair's second copy is back within 60 s while there is room, so it outlives a later loss too.
 
-The pool's map has a fixed size, and `format`, `server add` and `limit` accept anything that just fits. But a repair or
-a drain needs 104 more bytes for each server whose parcels move, and nothing keeps those free. So in a pool that is near
-its largest size, the leader refuses its own repair ("parcels cannot be moved: the pool's map is full"), although nearly
-every page is free. A second server's loss, over a minute later, loses the parcel.
+Trigger: 333 servers with long names nearly fill the pool's map. One of a pair's servers dies, and later the other.
 
-The documented pool of 1,024 servers with 42 bytes each has room for 27 such entries, and a round that needs more is
-refused as a whole. To get as near with fewer processes, this has 333 servers with long host names.
-
-Cause: `expect_room` (crates/protocol/src/map/view.rs) counts only the forwardings that exist, and `change_map`
-(crates/control/src/leader/mover/round.rs) gives up when that fails. --control has one server fewer.
+See journal/bug-full-map-stopped-every-repair.md. `--control` has one server fewer.
 """
 
 import time

@@ -1,10 +1,9 @@
-"""A power cut needs no operator, even if fewer than half of the servers stay away.
+"""Promise: a new job can list its parcels after a power cut, even if fewer than half of the servers stay away.
 
-The wardens have once repaired the pairs of a silent server. Then all machines lose power, and one server of four stays
-away. Jobs that begin afterwards cannot list their parcels until it is back or removed.
+Trigger: The wardens have once repaired the pairs of a silent server. Then all machines lose power, and one server of
+four stays away, so the lost index is not rebuilt.
 
-Cause: the index of the moved parts is lost, and its rebuild waits for every server (mover/rebuild.rs).
-Control: no server was silent before the cut.
+See journal/bug-list-needed-the-latest-index.md. `--control` has no silent server before the cut.
 """
 
 import signal

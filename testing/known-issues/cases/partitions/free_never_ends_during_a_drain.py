@@ -1,15 +1,8 @@
-"""During a drain, one free of many parcels keeps beginning again, and ends only when the drain does.
+"""Promise: a move "holds up frees of that server's parcels for a second or two at a time" (docs/parcels.md).
 
-Promise: a move "holds up frees of that server's parcels for a second or two at a time" (docs/parcels.md).
+Trigger: One free of 80,000 parcels takes about 20 s over a narrow link, while their server is drained.
 
-Symptom: 80,000 small parcels are freed in about 20 s over a link of 100 Mbit/s. While their server is drained at
-50 MiB/s, the same call gives `Busy` after 60 s.
-
-Cause: each round of the mover changes the forwarding, which fails the free's premise. `past_moves` then begins again
-with the first reference (protocol/src/client/parcels/calls.rs, `free`), and reads the slots of all the parcels that
-it has freed already. Once that takes a whole round, the call gets no further.
-
-`--control` leaves the drain out.
+See journal/bug-long-calls-never-ended-in-a-drain.md. `--control` leaves the drain out.
 """
 
 import time

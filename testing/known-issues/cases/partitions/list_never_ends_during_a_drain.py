@@ -1,16 +1,8 @@
-"""While any drain goes on, a list that takes over 5 s never ends, even of a group that has nothing on that server.
+"""Promise: a list needs most wardens and the servers on which the group has sealed (docs/parcels.md).
 
-Promise: a list needs most wardens and the servers on which the group has sealed (docs/parcels.md). Every one of
-those answers here, and nothing fails.
+Trigger: A list of 100,000 parcels takes about 9 s over a narrow link, while a drain stores a new index every 5 s.
 
-Symptom: a group of 100,000 small parcels is listed in about 9 s over a link of 100 Mbit/s. A new server is added,
-another job fills it, and it is drained at the 50 MiB/s that the project has measured between machines.
-Each list now begins again and again, and gives `Busy` after its whole 30 s, until the drain has ended.
-
-Cause: each round of the mover, which copies for 5 s, stores a new index. A list is thrown away if *any* forwarding's
-index has changed while it read (protocol/src/client/parcels/groups/listing.rs, `have_same_indexes`).
-
-`--control` leaves the drain out.
+See journal/bug-long-calls-never-ended-in-a-drain.md. `--control` leaves the drain out.
 """
 
 import time

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::count::Parcels;
 use super::indexes::Indexes;
 use super::sight::{PARTS_AT_ONCE, Sight, room};
-use keelring_protocol::layout::{Copies, GroupId, Name, PAGE_SIZE, Part, Spot};
+use keelring_protocol::layout::{Copies, GroupId, Name, PAGE_SIZE, Part, ServerState, Spot};
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
 
@@ -68,8 +68,16 @@ impl Jobs {
         self.0.values().flatten().map(|job| job.name)
     }
 
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.0.keys().filter(|kind| kind.copies == Copies::Two).map(|kind| kind.group)
+    /// The groups that have a pair without two sound copies in two racks. A drain alone leaves a pair whole.
+    pub fn unsettled(&self, map: &Map) -> impl Iterator<Item = GroupId> {
+        let only_drains = |kind: &Kind| {
+            kind.replaces_source
+                && map.server_state(kind.from) == ServerState::Draining
+                && kind.kept.is_some_and(|kept| map.are_apart(kept, kind.from))
+                && !planted!("drain-keeps-a-repair-open")
+        };
+        let pairs = self.0.keys().filter(|kind| kind.copies == Copies::Two);
+        pairs.filter(move |kind| !only_drains(kind)).map(|kind| kind.group)
     }
 
     /// The parcels that lack a copy of some part, or have both in one rack.

@@ -140,9 +140,9 @@ impl Sessions {
         Ok(())
     }
 
-    /// A map that has each server which has lent a page, or its reserved number. More than half of the members store
-    /// that first, so this asks until it has such a majority as witnesses, or else all of them.
-    async fn map_with_all_additions(&self) -> Result<Map, Failure> {
+    /// A map that has any new server of this `number`, or its reservation. More than half of the members store that first.
+    /// So for a removed server this asks until it has such a majority as witnesses, and otherwise all of them.
+    async fn latest_word_on(&self, number: usize) -> Result<Map, Failure> {
         let own = self.settings().clone();
         let ask = async |server| {
             let read = async |conn: &Rc<Connection>| map::load_testimony(conn, &own).await;
@@ -160,6 +160,7 @@ impl Sessions {
             }
             witnesses.retain(|&at| known.lists(at));
             if 2 * witnesses.len() > known.members().count() + known.reservations()
+                && known.has_heard_of(number)
                 && !crate::planted!("absence-needs-every-server")
             {
                 return Ok(known);
@@ -262,7 +263,7 @@ impl Remote for Sessions {
                 false => Ok(false),
             };
         }
-        let known = self.map_with_all_additions().await?;
+        let known = self.latest_word_on(server).await?;
         self.expect_undisputed(server)?;
         // They may all have missed the end of an addition.
         let is_reserved =

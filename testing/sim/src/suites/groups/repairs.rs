@@ -109,3 +109,15 @@ scene!("repairs/strays-of-an-ended-group", 0..2, |seed, traced| {
         stage.play("holds 0 0").await;
     })
 });
+
+// A drain waits for another rack. A repair ends all the same, so the loss of the draining server takes nothing.
+play!("repairs/beside-a-waiting-drain", "3 servers, steady: rack 0,2 east; rack 1 west; wait 1s; a join 1h; a pair 0,1; drain 1; wait 5s;
+    wipe 0; whole 60s; lacking 0 10s; wipe 1; wait 3s; a list");
+
+// One drain takes minutes. Meanwhile a repair ends.
+play!("repairs/beside-a-long-drain", "4 servers, 4096 pages, 16 to a batch, 256 slots, steady: a join 1h; b:other join 1h; 30 times b:other seal 3*100;
+    a pair 0,1; leader kbits 800 to 3; drain 3; moved; wipe 0; whole 30s; lacking 0 30s; leader kbits 1000000 to 3; wait 60s");
+
+// Or another drain does, whose server is then needed no more.
+play!("repairs/emptied-beside-a-long-drain", "4 servers, 4096 pages, 16 to a batch, 256 slots, steady: a join 1h; b:other join 1h; 30 times b:other seal 3*100;
+    a seal 0; leader kbits 800 to 3; drain 3,0; wait 40s; down 0 9s; a within 5s list; leader kbits 1000000 to 3; wait 60s");
