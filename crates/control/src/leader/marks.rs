@@ -30,7 +30,7 @@ use keelring_protocol::{Fault, Instant, planted};
 /// For how long one answer waits for the marks.
 const MARKING_MAX: Duration = PAUSE.saturating_mul(2);
 
-/// How often a mark is checked while no decision is made.
+/// How often a mark is checked while there are groups, and no decision is made.
 const CHECK_PERIOD: Duration = Duration::from_secs(60);
 
 /// A round asks so many more servers than it needs, and so waits for none of the slowest.
@@ -220,7 +220,7 @@ impl Leader {
         while told().is_none() || self.has_lost_its_mark(conn.server) {
             conn.sleep(RECONNECT / 5).await;
         }
-        loop {
+        'marking: loop {
             self.expect_current(conn)?;
             let (index, mark, map) =
                 (self.last_decision(), self.leadership.state().mark(), self.map());
@@ -228,7 +228,7 @@ impl Leader {
                 published = Some(map::publish(conn, &map).await?.map.revision());
             }
             // A crash here leaves a decision that is not confirmed, and that the next leader marks.
-            if word != mark || is_check_due {
+            while std::mem::take(&mut is_check_due) || word != mark {
                 let mut work = WorkList::labelled("close.note");
                 let found = work.cas(Layout::MARK_WORD, word, mark);
                 let found = conn.post(work).await?.word(found);
@@ -241,16 +241,22 @@ impl Leader {
                     }
                     // A deposed leader's log goes on growing, and may have got this very mark from its successor.
                     // Only a mark that is chosen from now on is sure to be no earlier.
-                    continue;
+                    match planted!("lost-cas-repeats-an-earlier-mark") {
+                        true => continue,
+                        false => continue 'marking,
+                    }
                 }
                 word = mark;
             }
             post.mark.set(index);
             post.progress.ring();
             self.marks.note(conn.server, index);
-            // An idle pool's mark is checked too, since a later session would take a flipped bit for a forgotten decision.
+            // A later session would take a flipped bit for a forgotten decision, and its recovery would flag every group.
             let (asked, runtime) = (post.unmarked.notified(), &*self.around.runtime);
-            is_check_due = within(runtime, CHECK_PERIOD, asked).await.is_none();
+            match self.has_groups() {
+                true => is_check_due = within(runtime, CHECK_PERIOD, asked).await.is_none(),
+                false => asked.await,
+            }
         }
     }
 
