@@ -331,7 +331,8 @@ async fn in_place(
         };
         match outcome {
             Err(Failure::Refused(Refusal::Unreachable(more)))
-                if !more.without(lookup.silent).is_empty() =>
+                if !more.without(lookup.silent).is_empty()
+                    && !planted!("list-stays-with-a-silent-index") =>
             {
                 lookup.silent |= more;
             }
