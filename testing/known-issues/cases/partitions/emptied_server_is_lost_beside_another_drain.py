@@ -22,7 +22,10 @@ g, bulk = c.join_group("job", keep=600), c.join_group("bulk", keep=600)
 refs = [g.put(b"%d" % at * 999, one_server=True) for at in range(1_000)]
 large = [bulk.put(bytes(60_000), one_server=True) for _ in range(3_000)]
 """
-READ = "sum(again(lambda: c.read_parcel(it, timeout=10)) == b'%d' % at * 999 for at, it in enumerate(refs) if it.server == {})"
+READ = (
+    "sum(again(lambda: c.read_parcel(it, timeout=10)) == b'%d' % at * 999"
+    " for at, it in enumerate(refs) if it.server == {})"
+)
 LIST = "again(lambda: len(g.parcels(timeout=8)))"
 
 
