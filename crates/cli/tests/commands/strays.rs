@@ -270,6 +270,33 @@ fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_history() {
 }
 
 #[test]
+fn a_later_pool_at_other_addresses_costs_no_holder_its_page() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 1);
+    let (own, _warden) = (machines.node(&file, 0, "own"), begin_pool(&file, "warden"));
+    let mut pool = Pool::load(&file).unwrap();
+    let client = Client::connect(&pool, Options::default()).unwrap();
+    let mut page = eventually(|| client.grab().ok());
+    eventually(|| page.write(0, b"kept").ok());
+
+    let trial = file.with_file_name("trial.toml");
+    pool.set_servers(vec![machines.addresses[1].clone()]);
+    pool.wardens.addresses = [machines.addresses[2].clone()].into();
+    pool.save(&trial).unwrap();
+    drop((machines.node(&trial, 1, "trial"), begin_pool(&trial, "trial-warden")));
+
+    drop(own);
+    let stray = machines.node(&file, 0, "trial");
+    let problem = || client.stats().servers[0].problem.clone();
+    eventually(|| problem().filter(|it| it.contains(OTHER_HISTORY)));
+    drop(stray);
+    let (_own, mut bytes) = (machines.node(&file, 0, "own"), [0; 4]);
+    assert_eq!(client.stats().leases_lost, 0);
+    eventually(|| page.read(0, &mut bytes).ok());
+    assert_eq!(&bytes, b"kept");
+}
+
+#[test]
 fn a_forced_format_gives_the_wardens_a_pool_that_was_begun_on_other_paths() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);

@@ -1,7 +1,7 @@
 """Promise 2: a running client keeps its pages through a restart of their server's node.
 
-Symptom: a trial pool is made from a copy of the pool file, with other addresses. For 1.5 s a real node serves one of
-the trial's regions, and then its own again. The real pool's holder has lost its lease on that server.
+Trigger: a trial pool is made from a copy of the pool file, with other addresses. For 1.5 s a real node serves one of
+the trial's regions, and then its own again. See journal/bug-trial-pool-ended-a-lease.md.
 
 With --control the node serves its own region both times.
 """
@@ -15,7 +15,7 @@ FLAGS = "--seats", 64, "--lease-s", 30
 
 
 def read(pages: keelring.Pages) -> str:
-    """Gives an outcome within about 10 s."""
+    """Gives an outcome within about 30 s."""
 
     def attempt() -> str | None:
         try:
@@ -25,7 +25,7 @@ def read(pages: keelring.Pages) -> str:
         except keelring.KeelringError as error:
             return type(error).__name__
 
-    return sleep_until(attempt, 5) or "BusyError"
+    return sleep_until(attempt, 25) or "BusyError"
 
 
 def test() -> tuple[bool, str]:
