@@ -3,15 +3,16 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use futures_util::future::select;
+use keelring_verbs::NodeReport;
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::Builder;
 use tokio::sync::{Notify, oneshot};
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, spawn_local};
 
 use crate::tcp::acceptor::Acceptor;
 use crate::{Config, Error, GOODBYE_POLL, Origin, STOP_NOTICE};
@@ -20,12 +21,16 @@ use crate::{Config, Error, GOODBYE_POLL, Origin, STOP_NOTICE};
 /// close. So its transfers cannot take broken channels for a crash before it has read the goodbye.
 const GOODBYE_WAIT: Duration = Duration::from_millis(850);
 
+/// How often a node that cannot stop yet looks again.
+const STAY_POLL: Duration = Duration::from_millis(250);
+
 /// A running memory node. Dropping the node stops it at once, and leaves the region for the next node.
 #[derive(Debug)]
 pub struct Node {
     address: SocketAddr,
     origin: Origin,
-    goodbye: Arc<Notify>,
+    /// Asks the node to stop. The sender that it gets is dropped when it begins to.
+    ask_to_stop: Option<oneshot::Sender<mpsc::Sender<()>>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -34,7 +39,7 @@ impl Node {
     pub fn start(config: Config) -> Result<Self, Error> {
         Self::start_with(|goodbye| {
             let mut acceptor = Acceptor::open(config)?;
-            Ok((acceptor.listener.address(), acceptor.origin, async move {
+            Ok((acceptor.listener.address(), acceptor.origin, acceptor.must_stay(), async move {
                 let notice = acceptor.give_notice(&goodbye);
                 select(pin!(notice), pin!(acceptor.serve())).await;
                 acceptor.say_goodbye().await;
@@ -43,8 +48,13 @@ impl Node {
     }
 
     /// Gives the clients notice, says goodbye to them, and stops. Their transfers then wait a while for the next node.
-    pub fn stop(self) {
-        self.goodbye.notify_one();
+    ///
+    /// If the region's file was deleted and cannot be written back, the node has the only copy of its pages. It then
+    /// goes on serving, and this call waits, until that has been put right.
+    pub fn stop(mut self) {
+        let (staying, has_begun) = mpsc::channel();
+        drop(self.ask_to_stop.take().map(|ask| ask.send(staying)));
+        _ = has_begun.recv();
         let began = Instant::now();
         while self.running.as_ref().is_some_and(|(_, thread)| !thread.is_finished())
             && began.elapsed() < STOP_NOTICE + GOODBYE_WAIT
@@ -54,21 +64,21 @@ impl Node {
     }
 
     /// Starts a node of any transport. `open` runs on the node's thread, inside a [`LocalSet`],
-    /// and gives its address, its region's origin, and the future that serves until it is dropped.
+    /// and gives its address, its region's origin, a test of whether a stop must wait, and the future that serves until it is dropped.
     /// When `open`'s argument is notified, that future says goodbye, and ends once the clients have hung up.
-    pub(crate) fn start_with<F: Future>(
-        open: impl FnOnce(Arc<Notify>) -> Result<(SocketAddr, Origin, F), Error> + Send + 'static,
+    pub(crate) fn start_with<F: Future, S: Fn() -> bool + 'static>(
+        open: impl FnOnce(Arc<Notify>) -> Result<(SocketAddr, Origin, S, F), Error> + Send + 'static,
     ) -> Result<Self, Error> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let (ready, is_ready) = std::sync::mpsc::channel();
+        let (ready, is_ready) = mpsc::channel();
         let (stop, stopped) = oneshot::channel();
-        let goodbye = Arc::<Notify>::default();
-        let cue = goodbye.clone();
+        let ((ask_to_stop, asked), goodbye) = (oneshot::channel(), Arc::<Notify>::default());
         let thread = thread::Builder::new().name("memnode-listen".into()).spawn(move || {
             raise_priority();
             LocalSet::new().block_on(&runtime, async {
-                match open(cue) {
-                    Ok((address, origin, serving)) => {
+                match open(goodbye.clone()) {
+                    Ok((address, origin, must_stay, serving)) => {
+                        spawn_local(cue_goodbye(asked, must_stay, goodbye));
                         let _ = ready.send(Ok((address, origin)));
                         select(stopped, pin!(serving)).await;
                     }
@@ -77,7 +87,7 @@ impl Node {
             })
         })?;
         let (address, origin) = is_ready.recv().map_err(io::Error::other)??;
-        Ok(Self { address, origin, goodbye, running: Some((stop, thread)) })
+        Ok(Self { address, origin, ask_to_stop: Some(ask_to_stop), running: Some((stop, thread)) })
     }
 
     /// The address on which the node listens.
@@ -89,6 +99,25 @@ impl Node {
     pub fn origin(&self) -> Origin {
         self.origin
     }
+}
+
+/// Begins the goodbye once the node has been asked to stop, and may.
+async fn cue_goodbye(
+    asked: oneshot::Receiver<mpsc::Sender<()>>,
+    must_stay: impl Fn() -> bool,
+    goodbye: Arc<Notify>,
+) {
+    let Ok(_staying) = asked.await else { return };
+    if must_stay() {
+        log::error!(
+            "the stop waits, because it would lose the deleted region: {}. Kill the node only to give its pages up",
+            NodeReport::STRANDED_ADVICE
+        );
+    }
+    while must_stay() {
+        tokio::time::sleep(STAY_POLL).await;
+    }
+    goodbye.notify_one();
 }
 
 impl Drop for Node {

@@ -86,6 +86,11 @@ impl Region {
             && !planted!("doctor-stops-a-stranded-node")
     }
 
+    /// Whether a stop must wait, since it would lose a region that has been put to use.
+    pub(crate) fn holds_up_a_stop(&self) -> bool {
+        self.is_stranded() && !self.begins_with_zeros()
+    }
+
     /// Holds the region's place, and puts back an identity file that was deleted alone.
     pub(crate) async fn watch_files(&self) {
         let Some(rescue) = &self.rescue else { return };

@@ -115,6 +115,12 @@ impl Acceptor {
         }
     }
 
+    /// See [`Region::holds_up_a_stop`].
+    pub(crate) fn must_stay(&self) -> impl Fn() -> bool + use<> {
+        let machine = self.machine.clone();
+        move || machine.region.holds_up_a_stop()
+    }
+
     /// Ends when the node has been asked to stop, and its clients have had notice of that.
     pub(crate) fn give_notice<'a>(&self, cue: &'a tokio::sync::Notify) -> impl Future + use<'a> {
         let machine = self.machine.clone();

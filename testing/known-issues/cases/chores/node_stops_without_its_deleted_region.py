@@ -1,7 +1,7 @@
 """Promise 5: after a node's orderly restart, holders still have their pages.
 
-Symptom: the directory of a running node's region is deleted. SIGTERM then stops the node, although it cannot write the
-region back, and so has the only copy of the server's pages. A node that waits for the directory holds.
+Trigger: the directory of a running node's region is deleted, and the node gets SIGTERM. It must wait for the directory,
+since it has the only copy of the server's pages. See journal/bug-node-stopped-without-its-region.md.
 
 With --control the directory is made again before the stop.
 """
