@@ -82,24 +82,33 @@ pub struct PoolReach {
     pool: Box<dyn Fn() -> Pool>,
     runtime: Rc<dyn Runtime>,
     listed: WardenList,
-    lines: RefCell<BTreeMap<String, Rc<Line>>>,
+    lines: Lines,
+}
+
+/// A line to each warden that was dialled lately.
+#[derive(Default)]
+pub(super) struct Lines(RefCell<BTreeMap<String, Rc<Line>>>);
+
+impl Lines {
+    pub fn get(&self, address: &str, new: impl FnOnce(String) -> Line) -> Rc<Line> {
+        let mut lines = self.0.borrow_mut();
+        if lines.len() > LINES_MAX {
+            lines.clear();
+        }
+        lines.entry(address.into()).or_insert_with(|| new(address.into()).into()).clone()
+    }
 }
 
 impl PoolReach {
     /// `pool` gives the pool, with its servers as they are at the time.
     pub fn new(pool: impl Fn() -> Pool + 'static) -> PoolReach {
-        let (listed, lines) = (pool().wardens, RefCell::default());
+        let (listed, lines) = (pool().wardens, Lines::default());
         let runtime = machine(0, 0, Default::default());
         PoolReach { pool: Box::new(pool), runtime, listed, lines }
     }
 
     pub(super) fn line(&self, address: &str) -> Rc<Line> {
-        let mut lines = self.lines.borrow_mut();
-        if lines.len() > LINES_MAX {
-            lines.clear();
-        }
-        let dial = || Line::new(address.into(), (self.pool)().keyring()).into();
-        lines.entry(address.into()).or_insert_with(dial).clone()
+        self.lines.get(address, |address| Line::new(address, (self.pool)().keyring()))
     }
 }
 

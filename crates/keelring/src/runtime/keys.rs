@@ -1,16 +1,19 @@
-//! Follows a change of the pool's key.
+//! Follows the pool file's keys, its rule for TLS, and its list of wardens.
 
+use std::hash::{DefaultHasher, Hasher};
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
+use keelring_protocol::council::WardenList;
 use keelring_protocol::{Background, DialQueue, DialReason};
 use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
 use tokio::sync::oneshot;
 
-use super::{OsRuntime, machine};
+use super::{OsRuntime, machine, pleas};
 use crate::Pool;
 use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
@@ -19,57 +22,98 @@ use crate::shared::Shared;
 /// several times a second.
 const RELOAD_GAP: Duration = Duration::from_millis(500);
 
+/// How much longer a client waits if nobody asks, and no key is being changed. A warden that has moved needs the
+/// shortest lease to miss a client.
+const CALM_WAIT: Duration = Duration::from_millis(1_500);
+
 /// An unusual size, so that the C library keeps this stack for our next thread. Starting that
 /// thread then maps no memory, which the background thread must never do.
 const STACK_LEN: usize = 384 << 10;
 
-/// Reloads the keys whenever the protocol calls for that, and each second while there is an old key,
-/// since nobody refuses a client that has both. A file system can hang, so the file is
-/// read on another thread. That thread is short-lived, since a machine may run very many clients.
-pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
+/// What a client has found in a pool file that has changed.
+struct News {
+    digest: u64,
+    wardens: WardenList,
+}
+
+/// Reads the pool file whenever the protocol calls for that, and else every second or two. A file system can hang, so
+/// the file is read on another thread. That thread is short-lived, since a machine may run very many clients.
+pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: Rc<pleas::Dialer>) {
+    // Several clients may share one keyring, and each must show new keys to its own servers.
+    let (mut digest, mut keys) = (None, shared.pool.load().keyring().keys());
     while shared.pool.load().has_key_file() {
-        let (wanted, has_old_key) =
-            (background.keys_wanted(), shared.pool.load().keyring().keys().old.is_some());
-        let was_asked = if has_old_key {
-            matches!(select(wanted, pin!(sleep(RELOAD_GAP))).await, Either::Left(_))
-        } else {
-            wanted.await;
-            true
-        };
-        let (pool, (running, ended)) = (shared.pool.load_full(), oneshot::channel::<()>());
+        let has_old_key = shared.pool.load().keyring().keys().old.is_some();
+        let wait = pin!(sleep(if has_old_key { RELOAD_GAP } else { CALM_WAIT }));
+        let was_asked = matches!(select(background.keys_wanted(), wait).await, Either::Left(_));
+        let (pool, (tell, told)) = (shared.pool.load_full(), oneshot::channel());
         let thread = keelring_verbs::threads::with_stack(STACK_LEN).name("keelring-keys".into());
-        let started = thread.spawn(move || {
-            reload(&pool, was_asked);
-            drop(running);
-        });
-        if let Err(error) = started {
+        let started = thread.spawn(move || _ = tell.send(read_news(&pool, digest)));
+        if let Err(error) = started
+            && was_asked
+        {
             relay_log!(Warn, "cannot start a thread to read the pool file's keys: {error}");
         }
-        _ = ended.await;
+        let (news, pool) = (told.await.ok().flatten(), shared.pool.load_full());
+        let earlier = std::mem::replace(&mut keys, pool.keyring().keys());
+        if must_show(&pool, keys != earlier, was_asked) {
+            // Any other node will see the keys when we next connect.
+            let show = async |server: usize| {
+                background.await_spare_dial().await;
+                show_keys(&pool, server).await;
+            };
+            let servers = background.sessions().filter(|&it| pool.address(it).is_some());
+            join_all(servers.map(show)).await;
+        }
+        if let Some(news) = news {
+            digest = Some(news.digest);
+            pleas.listed.replace(news.wardens);
+        }
         sleep(RELOAD_GAP).await;
     }
 }
 
-/// Reads the pool file's keys again. If they have changed, or if we were asked after an earlier
-/// change, shows them to every node. It then keeps our sessions when the old key goes, and can tell an
-/// operator whether we still trust that key.
+/// Takes the file's keys, unless its text still has the `known` digest. A large pool's file takes a while to parse.
+fn read_news(pool: &Pool, known: Option<u64>) -> Option<News> {
+    let path = pool.path()?;
+    let read_digest = || {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&std::fs::read(path).ok()?);
+        Some(hasher.finish())
+    };
+    let digest = read_digest().filter(|&it| Some(it) != known)?;
+    let wardens = Pool::load(path).ok()?.wardens;
+    take_keys(pool)?;
+    // The file may have changed under us, and may change back.
+    let digest = if read_digest() == Some(digest) { digest } else { 0 };
+    Some(News { digest, wardens })
+}
+
+/// Says whether the keys have changed, unless the file is unreadable or another pool's.
+fn take_keys(pool: &Pool) -> Option<bool> {
+    let complain = |error: &_| relay_log!(Debug, "keeping the keys as they are: {error:#}");
+    pool.reload_keys().inspect_err(complain).ok()
+}
+
+/// The nodes must see keys that have changed, and see them again if we were asked after an earlier change.
+fn must_show(pool: &Pool, has_changed: bool, was_asked: bool) -> bool {
+    has_changed || was_asked && pool.keyring().has_seen_a_change()
+}
+
+/// The node then keeps our sessions when the old key goes, and can tell an operator whether we still trust that key.
+async fn show_keys(pool: &Pool, server: usize) {
+    let dialer = Dialer::new(pool.servers[server].clone(), pool.keyring());
+    _ = dialer.for_server(server).on_machine(pool.machine(server)).report().await;
+}
+
+/// Reads a warden's keys again, and shows them to every node if that is due.
 pub(crate) fn reload(pool: &Pool, was_asked: bool) {
-    let has_changed = pool.reload_keys().unwrap_or_else(|error| {
-        relay_log!(Debug, "keeping the keys as they are: {error:#}");
-        false
-    });
-    let keyring = pool.keyring();
-    if (has_changed || was_asked && keyring.has_seen_a_change())
+    if must_show(pool, take_keys(pool) == Some(true), was_asked)
         && let Ok(runtime) = OsRuntime::new()
     {
         let (dials, clock) = (DialQueue::default(), machine(0, 0, Arc::default()));
         let show = async |server: usize| {
             dials.turn(&*clock, DialReason::Chance).await;
-            Dialer::new(pool.servers[server].clone(), keyring.clone())
-                .for_server(server)
-                .on_machine(pool.machine(server))
-                .report()
-                .await
+            show_keys(pool, server).await;
         };
         // A node that is down will see the key when we next connect.
         runtime.block_on(join_all(pool.numbers().map(show)));

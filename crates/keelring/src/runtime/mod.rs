@@ -72,6 +72,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let (phase, observer) = (random(), shared.clone());
     let follower = shared.clone();
     let pool = move || (**follower.pool.load()).clone();
+    let pleas = Rc::new(pleas::Dialer::new(&shared.pool.load()));
     let background = Background::new(ClientConfig {
         name: options.name.clone(),
         id: ClientId(random()),
@@ -84,12 +85,12 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         runtime: machine(0, phase, Arc::default()),
         on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
-        wardens: Rc::new(council::Wardens::following(pool.clone())),
-        pleas: options.wrap_pleas(Rc::new(council::PoolReach::new(pool))),
+        wardens: Rc::new(council::Wardens::following(pool)),
+        pleas: options.wrap_pleas(pleas.clone()),
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
-    spawn_vital(&shared, keys::follow(shared.clone(), background.clone()));
+    spawn_vital(&shared, keys::follow(shared.clone(), background.clone(), pleas));
     spawn_vital(&shared, background.clone().plead().map(drop));
 
     // The latest driver for each server number.

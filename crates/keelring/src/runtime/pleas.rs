@@ -1,14 +1,16 @@
 //! The real connections on which a client pleads with the wardens.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
-use keelring_protocol::council::{Reach, Request, WardenList, decode, encode};
-use keelring_verbs::Pending;
-use keelring_verbs::rpc::OneWay;
+use keelring_protocol::council::{Request, WardenList, decode, encode};
+use keelring_verbs::rpc::{Line, OneWay};
+use keelring_verbs::{Keyring, Pending};
 
-use super::council::PoolReach;
+use super::council::Lines;
+use crate::Pool;
 use crate::os::fork::{self, ClosedInChildren};
 
 /// A child that was forked during a dial keeps that socket, so we dial again. But pleas matter more than an early end.
@@ -20,9 +22,28 @@ struct Connection {
     line: OneWay,
 }
 
-impl PleaDialer for PoolReach {
+/// A client's ways to the wardens, for its pleas.
+pub(super) struct Dialer {
+    keyring: Keyring,
+    /// The wardens in the pool file, as that was last read.
+    pub listed: RefCell<WardenList>,
+    lines: Lines,
+}
+
+impl Dialer {
+    pub fn new(pool: &Pool) -> Dialer {
+        let listed = pool.wardens.clone().into();
+        Dialer { keyring: pool.keyring(), listed, lines: Lines::default() }
+    }
+
+    fn line(&self, address: &str) -> Rc<Line> {
+        self.lines.get(address, |address| Line::for_one_way(address, self.keyring.clone()))
+    }
+}
+
+impl PleaDialer for Dialer {
     fn listed(&self) -> WardenList {
-        Reach::listed(self)
+        self.listed.borrow().clone()
     }
 
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
@@ -42,7 +63,7 @@ impl PleaDialer for PoolReach {
     }
 
     fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
-        Box::pin(async { decode(&self.send(address, &encode(&Request::Voters)).await.ok()?)? })
+        Box::pin(async { decode(&self.line(address).send(&encode(&Request::Voters)).await.ok()?)? })
     }
 }
 

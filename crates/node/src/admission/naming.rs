@@ -216,10 +216,8 @@ fn place_of(name: ServerName) -> Option<Place> {
     Some((name.number?.into(), name.machine))
 }
 
-/// A pool file that was written by hand has no machines, so the number must do.
 fn means(name: ServerName, (number, machine): Place) -> bool {
-    name.number.map(usize::from) == Some(number)
-        && (name.machine == machine || name.machine == 0 || machine == 0)
+    name.means(number, machine)
 }
 
 /// Whether a client has dialled a relay of ours on its own machine, and not merely the other address
@@ -261,6 +259,27 @@ mod tests {
         assert!(!relayed.is_withdrawn());
         number.set(Some(2));
         assert!(relayed.is_withdrawn());
+    }
+
+    #[test]
+    fn a_relayed_node_of_any_number_answers_only_to_that_number_and_to_its_machine() {
+        let (ours, relay) = ("10.0.0.1:7400".parse().unwrap(), "10.0.0.2:7400".parse().unwrap());
+        let arrival = Arrival { local: ours, is_ours: false, began_with_ours: false };
+        let numbers = [0, 254, 255, 256, 511, 1023];
+        for (own, machine) in numbers.into_iter().zip([0xdead_beef, 0].into_iter().cycle()) {
+            let number = ServerNumber::new(true);
+            number.set_with_machine(Some((own, machine)));
+            let naming = Naming::new(ours, number);
+            let admits = |number, machine| {
+                let name = ServerName::decode(ServerName::new(number, machine, relay).encode());
+                naming.recognise(name, arrival).is_some()
+            };
+            for meant in numbers {
+                assert_eq!([machine, 0].map(|it| admits(Some(meant), it)), [meant == own; 2]);
+            }
+            assert_eq!(admits(Some(own), 7), machine == 0);
+            assert!(!admits(None, 0));
+        }
     }
 
     #[test]

@@ -12,6 +12,7 @@
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | [`store`] | how parcels and streams get pages, and wait for their servers |
 //! | `pleader` | how a client that cannot renew keeps its seats |
+//! | `seat_notes` | what it tells the wardens through the seats that it can renew |
 //! | `driver` | one client's whole life on one server |
 
 mod board;
@@ -21,6 +22,7 @@ mod homes;
 pub mod parcels;
 mod pleader;
 pub(crate) mod policy;
+mod seat_notes;
 mod servers;
 pub mod store;
 pub mod transfer;
@@ -34,7 +36,7 @@ use futures_util::future::select;
 
 pub use self::board::{SMALL_POOL, Survey};
 use self::cache::{Cache, PageListener, Platform, Refiller};
-use self::driver::{AddressListener, Driver, Membership, SessionListener};
+use self::driver::{AddressListener, DialReason, Driver, Membership, SessionListener};
 use self::homes::Homes;
 use self::parcels::Parcels;
 use self::pleader::Pleader;
@@ -189,6 +191,16 @@ impl Background {
     /// server, when an operator asks, and when a node refuses its keys.
     pub fn keys_wanted(&self) -> impl Future<Output = ()> + Unpin {
         self.membership.keys_wanted()
+    }
+
+    /// The numbers of the servers with which the client has a session.
+    pub fn sessions(&self) -> impl Iterator<Item = usize> + use<> {
+        self.membership.pool.sessions().map(|conn| conn.server)
+    }
+
+    /// Waits for a turn in the client's queue of dials, behind all that matter more.
+    pub async fn await_spare_dial(&self) {
+        self.membership.dials.turn(&*self.runtime, DialReason::Chance).await;
     }
 }
 

@@ -4,6 +4,7 @@
 //! No other work of the client waits for any of this.
 //!
 //! A client finds the wardens in the map and in its pool file. While it can read no map, it asks the wardens that it knows.
+//! It may reach none of them, so it also leaves [notes](super::seat_notes) in the seats that it can renew.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +16,14 @@ use std::time::Duration;
 use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 
+use super::seat_notes::SeatNotes;
 use super::servers::KnownPool;
 use crate::base::jobs::alongside;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, RENEWAL, VALIDITY_WINDOW};
 use crate::council::pleas::{Hello, Plea, PleaDialer, PleaLine, SeatId};
-use crate::council::{PATIENCE, WardenList, within};
-use crate::layout::{ClientId, HolderWord};
+use crate::council::{PATIENCE, within};
+use crate::layout::{ClientId, HolderWord, SeatNote};
 use crate::{Runtime, planted};
 
 /// The pause between two attempts to connect doubles up to this.
@@ -44,6 +46,7 @@ pub(crate) struct Pleader {
     serial: Cell<u64>,
     has_finished: Cell<bool>,
     listed: Notify,
+    notes: SeatNotes,
 }
 
 impl Pleader {
@@ -53,14 +56,27 @@ impl Pleader {
         runtime: Rc<dyn Runtime>,
         dialer: Rc<dyn PleaDialer>,
     ) -> Pleader {
-        let (seats, named, lines, serial, has_finished, listed) = Default::default();
+        let (seats, named, lines, serial, has_finished, listed, notes) = Default::default();
         let client = HolderWord::new(id, 0).client();
-        Pleader { client, pool, runtime, dialer, seats, named, lines, serial, has_finished, listed }
+        Pleader {
+            client,
+            pool,
+            runtime,
+            dialer,
+            seats,
+            named,
+            lines,
+            serial,
+            has_finished,
+            listed,
+            notes,
+        }
     }
 
     /// Hears that we have joined a server.
     pub fn note_seat(&self, server: usize, seat: u16) {
         self.seats.borrow_mut().insert(server, seat);
+        self.notes.forget(server);
         self.listed.notify();
     }
 
@@ -70,11 +86,11 @@ impl Pleader {
     }
 
     async fn keep_pleading(&self) -> Infallible {
-        let mut keepers = FuturesUnordered::new();
+        let (mut keepers, mut notes) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
             let tick = self.runtime.next_tick(self.runtime.now(), RENEWAL);
             let due = select(self.runtime.sleep_until(tick), self.listed.notified());
-            alongside(&mut keepers, due).await;
+            alongside(&mut keepers, alongside(&mut notes, due)).await;
             let unattended = |it: &String| !self.lines.borrow().contains_key(it);
             for address in self.wardens().into_iter().filter(unattended) {
                 self.lines.borrow_mut().insert(address.clone(), None);
@@ -83,7 +99,19 @@ impl Pleader {
             if let Some(plea) = self.plea() {
                 self.lines.borrow().values().flatten().for_each(|line| line.send(&plea));
             }
+            // An older release neither reads nor writes that word, so its last seats need not be gone.
+            let has_notes = self.pool.map.borrow().level() >= SeatNote::LEVEL;
+            if has_notes && self.runtime.now() >= tick && self.dialer.may_leave_notes() {
+                notes.extend(self.due_notes());
+            }
         }
+    }
+
+    fn due_notes(&self) -> Vec<impl Future<Output = ()> + use<>> {
+        let (late, timely): (Vec<_>, Vec<_>) =
+            self.held().into_iter().partition(|it| self.is_late(it.server));
+        let timely = timely.iter().filter_map(|it| Some((self.pool.session(it.server)?, it.seat)));
+        self.notes.due(self.client, timely.collect(), late)
     }
 
     /// Follows the changes of the voters while all our renewals are late.
@@ -157,8 +185,10 @@ impl Pleader {
         if self.held().is_empty() {
             return BTreeSet::new();
         }
-        let list = WardenList::latest([self.pool.map.borrow().wardens(), &self.dialer.listed()]);
-        &list.addresses | &self.named.borrow()
+        let (map, in_file) = (self.pool.map.borrow(), self.dialer.listed());
+        let known = &map.wardens().addresses | &self.named.borrow();
+        // The file may be ahead of a change that never comes about, so the map's wardens stay.
+        if in_file.is_later_than(map.wardens()) { &known | &in_file.addresses } else { known }
     }
 
     /// Names all our seats, if any renewal is late.

@@ -45,6 +45,11 @@ pub trait PleaDialer {
         WardenList::default()
     }
 
+    /// Whether the client may leave notes for the wardens in its seats. Tests that drop its pleas say no.
+    fn may_leave_notes(&self) -> bool {
+        true
+    }
+
     /// Connects to the warden at `host:port`, and says hello. This gives a silent warden up. Only the transport can
     /// tell that from our own lateness, so the caller sets no limit.
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>>;

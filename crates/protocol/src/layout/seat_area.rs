@@ -37,7 +37,7 @@ impl Layout {
         self.holder(seat) + 8 * u64::from(self.geometry.seats)
     }
 
-    /// The address of a seat's word that a format zeroes, and that nothing uses yet.
+    /// The address of a seat's [`SeatNote`](super::SeatNote). Up to level 13, this word is zero.
     pub fn spare_word(&self, seat: u16) -> u64 {
         self.spare_words + 8 * u64::from(seat)
     }

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::event_loop::with_tokio;
 use crate::handshake::kept_socket::{KeptSocket, Spare};
 use crate::handshake::{
-    self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId, Terms,
+    self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId, Terms, segments,
 };
 use crate::link::Link;
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
@@ -51,7 +51,7 @@ type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 /// connecting to the node.
 pub struct Dialer {
     address: String,
-    number: Option<u8>,
+    number: Option<usize>,
     machine: u32,
     keyring: Keyring,
     newest: Cell<SessionId>,
@@ -65,6 +65,8 @@ pub struct Dialer {
     /// Whether the latest dial has got a connection.
     is_answered: Cell<bool>,
     spare: Spare,
+    /// Whether its connections are [signed](segments).
+    signs: bool,
 }
 
 /// A stream on which the handshake has succeeded.
@@ -129,13 +131,14 @@ impl Dialer {
             unanswered: RefCell::default(),
             is_answered: Cell::new(false),
             spare: Spare::default(),
+            signs: false,
         }
     }
 
     /// Tells the node which of the pool's servers is meant. Behind a relay, the address does not.
     #[must_use]
     pub fn for_server(self, number: usize) -> Self {
-        Self { number: number.try_into().ok(), ..self }
+        Self { number: Some(number), ..self }
     }
 
     /// Tells the node which of the machines that have had that number is meant.
@@ -144,13 +147,18 @@ impl Dialer {
         Self { machine, ..self }
     }
 
+    /// Makes every connection a [signed](segments) one.
+    pub(crate) fn signing(self) -> Self {
+        Self { signs: true, ..self }
+    }
+
     /// How a handshake names the server at the other end of this stream.
     ///
     /// # Errors
     ///
     /// Fails if the stream has broken.
     pub fn server_name(&self, stream: &TcpStream) -> io::Result<ServerName> {
-        Ok(ServerName { number: self.number, machine: self.machine, address: stream.peer_addr()? })
+        Ok(ServerName::new(self.number, self.machine, stream.peer_addr()?))
     }
 
     /// The keys that the dialer proves.
@@ -335,18 +343,19 @@ impl Dialer {
     /// answer serves for as long as lookups fail, are slow, or cannot be started.
     async fn reach_address(&self) -> io::Result<TcpStream> {
         if let Ok(literal) = self.address.parse() {
-            return reach(&[literal]).await;
+            return reach(&[literal], self.signs).await;
         }
         if let Ok(Ok(found)) = timeout(LOOKUP_WAIT, self.look_up()).await {
             self.found.replace(found);
         }
         let known = self.found.borrow().clone();
-        let moved = match select(pin!(reach(&known)), pin!(self.moved_from(&known))).await {
-            Either::Left((outcome, _)) => return outcome,
-            Either::Right((moved, _)) => moved,
-        };
+        let moved =
+            match select(pin!(reach(&known, self.signs)), pin!(self.moved_from(&known))).await {
+                Either::Left((outcome, _)) => return outcome,
+                Either::Right((moved, _)) => moved,
+            };
         self.found.replace(moved.clone());
-        reach(&moved).await
+        reach(&moved, self.signs).await
     }
 
     /// Ends if the next answer has a new address, so that no dial goes on waiting for a silent old one.
@@ -386,7 +395,7 @@ pub(crate) fn probe_when_idle(socket: &impl AsFd) -> Result<(), Errno> {
 }
 
 /// The first answer to any of several staggered attempts, each at all of the addresses.
-async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn reach(addresses: &[SocketAddr], signs: bool) -> io::Result<TcpStream> {
     if addresses.is_empty() {
         return Err(io::Error::other("the host name has no address"));
     }
@@ -395,7 +404,8 @@ async fn reach(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
             if earlier > 0 {
                 sleep(REDIAL * earlier).await;
             }
-            select_ok(addresses.iter().map(|address| Box::pin(TcpStream::connect(address)))).await
+            let each = addresses.iter().map(|&address| Box::pin(segments::connect(address, signs)));
+            select_ok(each).await
         })
     });
     select_all(attempts).await.0.map(|(stream, _)| stream)

@@ -1,5 +1,6 @@
 //! A process's keys, which can be replaced while it runs.
 
+use std::net::IpAddr;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use super::{MarkSecret, digest};
@@ -29,6 +30,11 @@ impl Keyring {
     /// The keys as they are now.
     pub fn keys(&self) -> Keys {
         self.keys.read().unwrap_or_else(PoisonError::into_inner).0.clone()
+    }
+
+    /// See [`Keys::wants_tls`].
+    pub(crate) fn wants_tls(&self, peer: IpAddr) -> bool {
+        self.keys.read().unwrap_or_else(PoisonError::into_inner).0.wants_tls(peer)
     }
 
     /// Whether the process has, or ever had, a key other than its newest.

@@ -45,6 +45,7 @@ pub(crate) mod key;
 pub(crate) mod keyring;
 mod mark;
 pub(crate) mod report;
+pub(crate) mod segments;
 mod socket;
 mod terms;
 
@@ -115,9 +116,10 @@ pub struct Hello {
 /// How a client knows a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerName {
-    /// The server's place in the pool file, if the client has one.
+    /// The server's place in the pool file, if the client has one and that is below 255.
     pub number: Option<u8>,
     /// Tells apart the machines that have had this number. It is zero if the client cannot.
+    /// A number from 255 on takes the place of its high bits.
     pub machine: u32,
     /// The address to which the client has connected, which may be a relay's.
     pub address: SocketAddr,
@@ -126,6 +128,34 @@ pub struct ServerName {
 impl ServerName {
     /// The length of a name on the wire.
     pub const LEN: usize = 1 + 2 + 16 + 4;
+
+    /// The bits of [`machine`](Self::machine) that a high number leaves. The others hold any number below 1,024.
+    const MACHINE_BITS: u32 = 22;
+
+    /// The name of the machine that has this number, if the client knows one.
+    pub fn new(number: Option<usize>, machine: u32, address: SocketAddr) -> Self {
+        match number {
+            Some(high @ 255..) => {
+                let rest = machine % (1 << Self::MACHINE_BITS);
+                Self { number: None, machine: (high as u32) << Self::MACHINE_BITS | rest, address }
+            }
+            _ => Self { number: number.map(|low| low as u8), machine, address },
+        }
+    }
+
+    /// Whether this names the machine that has this number. A pool file that was written by hand has no machines, so
+    /// the number must do.
+    pub fn means(self, number: usize, machine: u32) -> bool {
+        let [ours, theirs, bare] = [
+            self,
+            Self::new(Some(number), machine, self.address),
+            Self::new(Some(number), 0, self.address),
+        ];
+        let is_high = bare.number.is_none();
+        ours.number == bare.number
+            && (!is_high || (ours.machine ^ bare.machine) >> Self::MACHINE_BITS == 0)
+            && (ours == theirs || ours == bare || theirs == bare)
+    }
 
     /// The name's bytes. They hold no scope of an IPv6 address, since that differs by machine.
     pub fn encode(&self) -> [u8; Self::LEN] {

@@ -9,20 +9,25 @@ use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::task::{Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::net::{RecvFlags, connect_unspec, recv, shutdown, sockopt};
+use rustix::net::{RecvFlags, connect_unspec, recv, shutdown};
 use tokio::time::timeout;
 
 use super::{Line, Served, framed};
 use crate::event_loop::{Watched, with_tokio};
 use crate::handshake::dial::probe_when_idle;
 use crate::handshake::kept_socket::BareSocket;
+use crate::handshake::segments;
 use crate::link::Link;
-use crate::{ConnectError, planted};
+use crate::{ConnectError, Keyring, Level, planted};
 
 /// TCP repeats a lost packet less and less often, so a new connection gets through a cut that has healed sooner.
+/// Only a running client can make one, so the kernel gets no such limit. With `TCP_USER_TIMEOUT`, one lost probe would end the connection.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+
+/// From this level on, a client [signs](segments) these connections.
+const SIGNED_SINCE: Level = Level(14);
 
 /// How often the warden looks whether the key of an idle connection has been retired.
 const KEY_CHECK_PERIOD: Duration = Duration::from_secs(2);
@@ -32,6 +37,8 @@ pub struct OneWay {
     socket: Watched<BareSocket>,
     ends: [SocketAddr; 2],
     link: Link,
+    /// When we last sent a message with no earlier one unacknowledged.
+    waiting_since: Cell<Instant>,
     has_failed: Cell<bool>,
     is_finished: Cell<bool>,
     waker: Cell<Option<Waker>>,
@@ -50,6 +57,12 @@ fn canonical(ends: [SocketAddr; 2]) -> [SocketAddr; 2] {
 }
 
 impl Line {
+    /// A line to the warden at `host:port`, for [`open_one_way`](Self::open_one_way).
+    pub fn for_one_way(address: String, keyring: Keyring) -> Line {
+        let line = Line::new(address, keyring);
+        Line { dialer: line.dialer.signing(), ..line }
+    }
+
     /// Makes a connection of that kind. This must be called inside an event loop.
     ///
     /// # Errors
@@ -59,10 +72,9 @@ impl Line {
         let opening = async {
             let (stream, link) = self.connect().await?;
             let ends = canonical([stream.local_addr()?, stream.peer_addr()?]);
-            sockopt::set_tcp_user_timeout(&*stream, UNACKNOWLEDGED_MAX.as_millis() as u32)
-                .map_err(io::Error::from)?;
+            let (socket, waiting_since) = (stream.watch()?, Instant::now().into());
             let (has_failed, is_finished, waker) = Default::default();
-            Ok(OneWay { socket: stream.watch()?, ends, link, has_failed, is_finished, waker })
+            Ok(OneWay { socket, ends, link, waiting_since, has_failed, is_finished, waker })
         };
         with_tokio(opening).await
     }
@@ -79,17 +91,26 @@ impl OneWay {
         self.socket.as_fd().as_raw_fd()
     }
 
-    /// Sends a short message without waiting. If the socket has no room for it, the connection is broken.
+    /// Sends a short message without waiting. If the socket has no room for it, or the earlier ones are stuck, the
+    /// connection is broken.
     pub fn send(&self, bytes: &[u8]) {
         let is_whole = |message: Vec<u8>| {
             self.link
                 .send(&self.socket, &[IoSlice::new(&message)])
                 .is_ok_and(|len| len == message.len())
         };
-        if self.has_failed.get() || !framed(bytes).is_ok_and(is_whole) {
+        if self.has_failed.get() || self.is_stuck() || !framed(bytes).is_ok_and(is_whole) {
             self.has_failed.set(true);
             self.waker.take().into_iter().for_each(Waker::wake);
         }
+    }
+
+    fn is_stuck(&self) -> bool {
+        let Some(silence) = segments::unacknowledged(&self.socket) else {
+            self.waiting_since.set(Instant::now());
+            return false;
+        };
+        silence.min(self.waiting_since.get().elapsed()) >= UNACKNOWLEDGED_MAX
     }
 
     /// Waits until the connection is broken.
@@ -121,15 +142,16 @@ impl Drop for OneWay {
 }
 
 impl Served {
-    /// Makes this a connection of that kind. Says whether it has the addresses that the client sees. If not, it passes a
-    /// relay or a NAT, whose FIN says nothing about the client.
+    /// Makes this a connection of that kind. Says whether it has the addresses that the client sees, and the segments that
+    /// the client has asked for. If not, it passes a relay or a NAT, whose FIN says nothing about the client.
     ///
     /// # Errors
     ///
     /// Fails if the connection is broken.
     pub fn become_one_way(&self, ends: [SocketAddr; 2]) -> io::Result<bool> {
         probe_when_idle(&self.stream)?;
-        Ok(canonical([self.stream.peer_addr()?, self.stream.local_addr()?]) == ends)
+        let is_own = self.terms.level < SIGNED_SINCE || segments::is_signed(&self.stream);
+        Ok(is_own && canonical([self.stream.peer_addr()?, self.stream.local_addr()?]) == ends)
     }
 
     /// Waits for the client's next message, for any time.

@@ -19,6 +19,7 @@ pub mod vectored;
 pub mod wire;
 
 use std::cell::{Cell, RefCell};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -77,13 +78,22 @@ impl Fabric for TcpFabric {
             let shared =
                 Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });
             let silence = SilenceTimer::new(stream.peer_addr()?, began.elapsed());
+            let peer = stream.peer_addr()?.ip();
+            let in_the_clear = (!link.is_tls()).then(|| (self.0.keyring().clone(), peer));
             let (pumped, stream) = (shared.clone(), stream.watch()?);
             let (task, pump) = abortable(async move {
                 pumped.end(pump::run(stream, link, silence, &pumped.pipeline, &pumped.token).await);
             });
             spawn(task);
             let (ack, revocations_sent) = Default::default();
-            Ok(Rc::new(TcpSession { server_hello, ack, revocations_sent, shared, pump }) as _)
+            Ok(Rc::new(TcpSession {
+                server_hello,
+                ack,
+                revocations_sent,
+                in_the_clear,
+                shared,
+                pump,
+            }) as _)
         })
     }
 
@@ -96,6 +106,8 @@ struct TcpSession {
     server_hello: ServerHello,
     ack: Cell<KeepAliveToken>,
     revocations_sent: RefCell<u64>,
+    /// For a session without TLS: our keys, which may come to demand that, and the node's address.
+    in_the_clear: Option<(Keyring, IpAddr)>,
     shared: Rc<TcpSessionCore>,
     pump: AbortHandle,
 }
@@ -160,6 +172,9 @@ impl Session for TcpSession {
         let shared = &*self.shared;
         if let Err(fault) = wire::check_size(&work) {
             self.end_because(format!("the client posted {fault}"));
+        }
+        if self.in_the_clear.as_ref().is_some_and(|(keyring, peer)| keyring.wants_tls(*peer)) {
+            self.end_because("the pool file now demands TLS".into());
         }
         if let Some(why) = shared.ended.borrow().clone() {
             return Box::pin(async { Err(why) });

@@ -1,14 +1,10 @@
 """Promise: the promises hold in a pool of any size, a pool can have 1,024 servers (docs/wardens.md), and a node with
 `--relayed` admits the clients that reach it through a relay or NAT.
 
-Symptom: from number 255 on, a server behind a relay or NAT admits nobody, so the pool cannot be formatted or the server
-added. Server 254 works behind the very same kind of NAT.
+Trigger: servers 255 and 256, whose numbers do not fit a handshake's byte, are behind NAT.
+See journal/bug-high-numbers-behind-nat.md.
 
-Cause: a handshake has one byte for the server's number, and 255 means none (`ServerName` in
-crates/verbs/src/handshake/mod.rs, and `for_server` in dial.rs, which drops a larger number silently). A relayed node
-goes by that number alone (`Naming::recognise` in crates/node/src/admission/naming.rs).
-
-The pool has 257 small servers. --control puts servers 253 and 254 behind the NAT, in place of 255 and 256.
+The pool has 257 small servers. --control puts servers 253 and 254 behind the NAT instead.
 """
 
 import subprocess

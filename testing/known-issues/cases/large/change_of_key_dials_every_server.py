@@ -1,7 +1,7 @@
 """Promise: a client of a large pool uses only a few servers (docs/homes.md), also during a change of key.
 
-Symptom: when a new key reaches the clients' pool file, each client dials every server at once. Such bursts of
-handshakes can delay a busy machine's renewals, and so cost it its leases.
+Trigger: a new key reaches the pool file of four clients, in a pool of 48 servers.
+See journal/bug-new-key-dialled-every-server.md.
 
 With --control the key stays.
 """

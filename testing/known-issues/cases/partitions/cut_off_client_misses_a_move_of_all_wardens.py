@@ -1,7 +1,7 @@
 """Promise 2: a running client that can reach the wardens keeps its pages.
 
-Symptom: a client is cut off from the only server, and so pleads with the warden. That warden is then moved to another
-address, which the client can reach, and which its pool file names. The client never calls there, and loses its pages.
+Trigger: a client is cut off from the only server, and so pleads with the warden. That warden is then moved to another
+address, which only the client's pool file names. See journal/bug-client-did-not-follow-its-file.md.
 
 With --control the warden restarts at its old address.
 """

@@ -1,12 +1,8 @@
-"""A killed process's pages are back in 9 s, even with a long lease, unless it is not connected to most wardens when it
-dies. The guide's example of that is a warden that has restarted.
+"""Promise 2: a killed process's pages are back in 9 s, even with a long lease.
 
-Symptom: a client with a lease of ten minutes stands at a breakpoint. The network drops one packet on each of its
-connections to the wardens, and is sound otherwise. The client is then killed, and its pages stay for the whole lease.
-
-Cause: the connection for pleas has both keep-alive probes and a TCP_USER_TIMEOUT of 3 s. On Linux that timeout
-overrides the count of probes, so the first unanswered probe resets the connection, and a paused client cannot dial
-again.
+Trigger: a client with a lease of ten minutes stands at a breakpoint. The network drops one packet on each of its
+connections to the wardens, and is sound otherwise. The client is then killed.
+See journal/bug-lost-probe-hid-an-end.md.
 
 The control drops nothing.
 """

@@ -1,11 +1,7 @@
-"""A client never loses a lease by a pause of up to 20 s. A relay's FIN says nothing about the client.
+"""Promise 2: a client never loses a lease by a pause of up to 20 s. A relay's FIN says nothing about the client.
 
-Symptom: a client reaches the wardens through a transparent proxy, which keeps the client's address and port, as
-HAProxy's `usesrc client` does. The proxy stops during a pause of 10 s. The client then gets `LeaseLost`, and its pages
-are gone.
-
-Cause: a warden takes a connection for direct if both ends see the same addresses, and then takes its FIN for the end of
-the process. Such a proxy shows both ends the same addresses.
+Trigger: a client reaches the wardens through a transparent proxy, which keeps the client's address and port, as
+HAProxy's `usesrc client` does. The proxy stops during a pause of 10 s. See journal/bug-proxy-passed-for-its-client.md.
 
 The proxy here has its listening sockets in the client's network namespace, and dials in the wardens'.
 In the control it dials from ports of its own.
