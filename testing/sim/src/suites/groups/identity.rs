@@ -57,7 +57,7 @@ play!("groups/outvoted", "[3|4|5] servers:
 
 play!("groups/outgrown", "3 servers:
     drain 1,2; remove 1,2; off 1,2; a start; a join [1h|20s]; a seal 0; a leave; [add 1,2|& add 1; add 2; await];
-    b start; down 0 4s; b join 1h; b seal 1; b cannot within 1s list; wait 6s; b leave; wait 40s; b join 4s; b list");
+    b start; down 0 12s; b join 1h; b seal 1; b cannot within 1s list; wait 14s; b leave; wait 40s; b join 4s; b list");
 
 // The same, but the next run is cut off from the old parcel for longer than the keep time, and seals its own.
 play!(
