@@ -26,6 +26,10 @@ impl PleaDialer for Cuttable<dyn PleaDialer> {
         self.inner.listed()
     }
 
+    fn may_leave_notes(&self) -> bool {
+        !(self.is_cut)()
+    }
+
     fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
         self.inner.voters(address)
     }

@@ -1,8 +1,8 @@
-"""Promise 1: no page has two holders.
+"""Promise 1: no page has two holders, once a warden has looked at a server that has gone back in time.
 
-Symptom: a node's memory goes back to an earlier state, and nothing reports that. The only holder is paused, within its
-lease, and so cannot notice. The warden sees that holder's lease word go back, and does nothing. Five seconds later the
-node lends the holder's pages to a second client.
+Trigger: a node's memory goes back to an earlier state, and nothing reports that. The only holder is paused, within its
+lease, and so cannot notice. A second client then asks for all pages.
+See journal/bug-restore-that-nobody-reports.md.
 
 The script stands in for the hypervisor. It pauses the node, and saves or restores its region together with its counts
 of changes.
@@ -17,8 +17,9 @@ import signal
 import time
 from pathlib import Path
 
+import keelring
 from _data import Holder
-from _pool import CONTROL, Pool, main
+from _pool import CONTROL, Pool, main, until
 
 
 def memory_of(pool: Pool) -> list[memoryview]:
@@ -52,7 +53,18 @@ def test() -> tuple[bool, str]:
         for now, earlier in zip(memory, snapshot, strict=True):
             now[:] = earlier
     pool.nodes[0].send_signal(signal.SIGCONT)
-    time.sleep(5)
+
+    # Only a warden that has looked can know.
+    def is_refused() -> bool:
+        return "back in time" in "".join(map(str, pool.run("status")))
+
+    was_refused = until(is_refused, 5 if CONTROL else 30)
+    try:
+        keelring.Client(pool.file).close()
+    except keelring.KeelringError as error:
+        if CONTROL or not was_refused:
+            raise
+        return False, f"a second client is refused: {error}"
     twice = max(0, held + Holder(pool, "second").ask(f"fill {pages}") - pages)
     return twice > 0, f"at least {twice} of the server's {pages} pages have two holders"
 

@@ -1,9 +1,7 @@
 """Promise 2: a node's restart costs no running client its pages.
 
-Symptom: a client is 400 ms from its server, and does not reach the warden. The node restarts again and again, and
-never runs for long enough for the client to renew. The warden takes the client's pages.
-
-Cause: the warden adds the node's short lives together, and counts them as the client's silence.
+Trigger: a client is 400 ms from its server, and does not reach the warden. The node restarts again and again, and
+never runs for long enough for the client to renew. See journal/bug-short-lives-added-up.md.
 
 With --control the client reaches the warden.
 """

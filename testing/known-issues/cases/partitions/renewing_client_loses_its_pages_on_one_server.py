@@ -1,7 +1,7 @@
 """Promise 2: a running client keeps its pages, if the wardens can tell that it runs.
 
-Symptom: a client is cut off from the wardens and from one of three servers. It goes on renewing its leases on the
-other two, where the wardens see that. They take its pages on the first server all the same.
+Trigger: a client is cut off from the wardens and from one of three servers. It goes on renewing its leases on the
+other two. See journal/bug-renewing-client-lost-a-lease.md.
 
 With --control the client reaches the wardens.
 """

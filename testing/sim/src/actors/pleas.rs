@@ -93,6 +93,10 @@ impl Reach for Dialer {
 }
 
 impl PleaDialer for Dialer {
+    fn may_leave_notes(&self) -> bool {
+        !self.0.scenario.drops_pleas && !self.1.pleas.leaves_no_notes.get()
+    }
+
     fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
         Box::pin(async move {
             let warden = self.reach(address).await?;

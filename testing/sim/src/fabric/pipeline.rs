@@ -365,6 +365,13 @@ impl Sent {
         {
             world.checker(|checker| checker.claim_won(*at));
         }
+        if let Op::Cas { swap, .. } = self.verb.op
+            && work.labels() == ["note"]
+            // The low 40 bits name the seats for which a note pleads.
+            && swap << 24 != 0
+        {
+            ends.process.pleas.noted_at.set(world.now());
+        }
         if let (Op::Write { .. }, Some(page)) = (self.verb.op, world.node.page(self.verb.address)) {
             world.checker(|checker| checker.written(&ends.process, (*at, ends.is_open()), page));
         }

@@ -23,13 +23,24 @@ use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
 use crate::machines::process::Process;
-use crate::run::lifecycle;
+use crate::run::{faults, lifecycle};
 use crate::world::World;
 use crate::world::council::Warden;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 scene!("pleas/cut-from-servers", 0..12, |seed, traced| run(seed, traced, cut_from_servers));
+scene!("pleas/through-other-seats", 0..12, |seed, traced| {
+    let mut scenario = scenario(seed);
+    scenario.geometry.lease = [LEASE, DEFAULT_LEASE][seed as usize / 6 % 2];
+    run_on(scenario, traced, through_other_seats)
+});
+scene!("pleas/death-after-notes", 0..12, |seed, traced| run(seed, traced, death_after_notes));
+scene!("pleas/distant-in-restarts", 0..12, |seed, traced| {
+    let mut scenario = scenario(seed);
+    scenario.geometry.lease = LEASE;
+    run_on(scenario, traced, distant_in_restarts)
+});
 scene!("pleas/twenty-seconds", 0..12, |seed, traced| run(seed, traced, twenty_seconds));
 scene!("pleas/kill", 0..18, |seed, traced| run(seed, traced, kill));
 scene!("pleas/kill-under-a-long-lease", 0..6, |seed, traced| {
@@ -139,6 +150,39 @@ async fn cut_from_servers(cast: &Cast) {
         cast.world().sleep(ms(40_000)).await;
         cast.client().pleas.break_all(false);
     }
+    cast.expect_kept().await;
+}
+
+/// For two minutes, the client reaches no warden, and only one or two of its servers.
+async fn through_other_seats(cast: &Cast) {
+    cast.client().pleas.cut_until.set(cast.world().now() + ms(120_000));
+    cast.cut_from(1 + cast.variant as usize % 2, 120_000);
+    cast.expect_kept().await;
+}
+
+/// Such a client's machine dies. Its last notes must keep nothing, also if their servers are down.
+async fn death_after_notes(cast: &Cast) {
+    let world = cast.world();
+    cast.client().pleas.cut_until.set(world.now() + ms(50_000));
+    cast.cut_from(1, 50_000);
+    world.sleep(ms(40_000)).await;
+    cast.client().pleas.sends_fin.set(false);
+    inject(world, Kind::Crash, 0, cast.client());
+    if cast.variant % 2 == 1 {
+        cast.pool[2].node.restart(world.now(), ms(40_000));
+    }
+    cast.expect_back(DEFAULT_LEASE - ms(2_000), ms(35_000)).await;
+}
+
+/// The client is distant, and reaches no warden. For a minute, no life of any node is long enough for it to come back.
+async fn distant_in_restarts(cast: &Cast) {
+    let (world, lives) = (cast.world(), [(200, 800), (300, 1_200), (400, 2_400), (500, 2_900)]);
+    let (round_trip, life) = lives[cast.variant as usize % 4];
+    cast.holder.iter().for_each(|it| faults::slow_link(&it.process, ms(round_trip), ms(80_000)));
+    world.sleep(ms(6_000)).await;
+    cast.client().pleas.cut_until.set(world.now() + ms(80_000));
+    cast.pool.iter().for_each(|it| faults::crash_loop(it, ms(life), ms(100), ms(60_000)));
+    world.sleep(ms(75_000)).await;
     cast.expect_kept().await;
 }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::base::timing::{LEASE, VALIDITY_WINDOW};
+use keelring_protocol::base::timing::{DEFAULT_LEASE, LEASE, VALIDITY_WINDOW};
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelRef};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
@@ -101,6 +101,29 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ => watch_beside_slow_others(pool).await,
         }
     })
+}
+
+scene!("restores/beside-a-paused-holder", 0..16, |seed, traced| {
+    let mut scenario = Scenario::calm(seed, PAGES as u32, 2, 1 + seed as u32 % 2, 16);
+    scenario.geometry.lease = DEFAULT_LEASE;
+    World::run_pool(vec![scenario; 2], traced, async move |pool| {
+        pool.iter().for_each(lifecycle::supervise);
+        forget_a_paused_holder(pool, seed / 2 % 2 == 1).await
+    })
+});
+
+/// Nothing reports this restore, and its only victim is paused. So only a warden can notice.
+async fn forget_a_paused_holder(pool: &[Rc<World>], had_joined: bool) {
+    pool[0].sleep(ms(1_000)).await;
+    let before = save(pool);
+    let holder = start(pool).await;
+    let copy = if had_joined { save(pool) } else { before };
+    grab(&holder, PAGES / 2).await;
+    pool[0].sleep(ms(2_000)).await;
+    suffer(&holder[0], Kind::Pause, ms(10_000));
+    pool[0].sleep(ms(1)).await;
+    restore(&pool[OLD], copy);
+    expect_out_of_use(&pool[OLD], ms(400)).await;
 }
 
 fn suffer(client: &Client, kind: Kind, span: Duration) {

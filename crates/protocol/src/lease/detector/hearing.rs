@@ -89,6 +89,14 @@ impl Hearing {
         heard.has_ended &= planted!("end-outlasts-a-new-connection");
     }
 
+    /// Hears of a plea that the client has left in one of its seats, later than `after`. Only that seat's renewals show
+    /// whether the client has outlived an end.
+    pub fn read_note(&mut self, client: u64, seat: SeatId, after: Instant) {
+        let unconnected = || Heard { closed_at: Some(after), ..Heard::default() };
+        let heard = self.clients.entry(client).or_insert_with(unconnected);
+        heard.pleas.entry(seat).and_modify(|at| *at = after.max(*at)).or_insert(after);
+    }
+
     /// Notes that a connection is over, and whether the client's own machine has said that the client has ended.
     pub fn close(&mut self, hello: Hello, has_ended: bool, now: Instant) {
         let is_latest = |it: &&mut Heard| it.serial == hello.serial;

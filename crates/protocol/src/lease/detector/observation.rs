@@ -6,6 +6,7 @@
 //! | The detector has no session. | Not at all, so an outage of any length costs nobody a lease. |
 //! | The detector was itself paused. | For less than a second. |
 //! | The server is slow. | A lease lasts for at least 24 of the detector's round trips. |
+//! | The node has restarted, and has not run for as long as a distant client needs to come back. | In full, but silence does not end the lease yet. |
 //! | The warden may be cut off, or the node says that it keeps clients waiting. | Only against a client that has ended or was evicted. |
 
 use std::time::Duration;
@@ -15,8 +16,11 @@ use crate::base::timing::{
     LEASE, LEASE_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, SUSPICION, VALIDITY_WINDOW,
     with_drift,
 };
-use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState};
+use crate::layout::{Geometry, HolderWord, LeaseWord, SeatNote, SeatState};
 use crate::{Instant, planted};
+
+/// A client needs so many round trips to resume its seat on a node that has just started.
+const RESUMING_ROUND_TRIPS: u32 = 12;
 
 /// The time from one scan to the next.
 #[derive(Clone, Copy, Debug)]
@@ -57,13 +61,15 @@ pub(super) struct Observation {
     pub renewed: (Instant, Instant),
     /// The seat's holder word, if we have read that since the seat may last have changed hands.
     pub holder: Option<HolderWord>,
+    /// The seat's note, if we have had a reason to read that, and when the READ was posted.
+    pub note: Option<(SeatNote, Instant)>,
 }
 
 impl Observation {
     pub fn first(seat: u16, word: LeaseWord, now: Instant) -> Observation {
         let [unrenewed, silence] = [Duration::ZERO; 2];
         let renewed = (Instant(0), now);
-        Observation { seat, word, unrenewed, silence, renewed, holder: None }
+        Observation { seat, word, unrenewed, silence, renewed, holder: None, note: None }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
@@ -122,6 +128,17 @@ impl Observation {
         self.own_holder().map(HolderWord::client)
     }
 
+    /// That client and the seat's number.
+    pub fn clients_seat(&self) -> Option<(u64, u16)> {
+        Some((self.client()?, self.seat))
+    }
+
+    /// For how long a node must have run before the client could be back, by what that has said of its distance.
+    fn time_to_resume(&self) -> Duration {
+        let distance = self.note.zip(self.client()).map(|((it, _), client)| it.distance(client));
+        RESUMING_ROUND_TRIPS * distance.unwrap_or_default()
+    }
+
     fn own_holder(&self) -> Option<HolderWord> {
         self.holder.filter(|it| self.word.state.is_clients() && !it.is_inherited(self.word))
     }
@@ -148,8 +165,8 @@ impl Observation {
             && !self.own_holder().is_some_and(HolderWord::is_service)
     }
 
-    /// What the other wardens should be asked about, if anything.
-    pub fn suspect(&self, geometry: &Geometry) -> Option<Suspect> {
+    /// What the other wardens should be asked about, if anything. The node has run for `uptime`.
+    pub fn suspect(&self, geometry: &Geometry, uptime: Duration) -> Option<Suspect> {
         let holder =
             self.holder.filter(|_| self.needs_verdict(geometry) && self.is_stale(geometry))?;
         let lease = match planted!("chosen-lease-is-ignored") {
@@ -158,7 +175,8 @@ impl Observation {
         };
         let lease = if planted!("pools-lease-is-ignored") { LEASE } else { lease };
         let Observation { seat, word, renewed, unrenewed, .. } = *self;
-        let (word, is_overdue) = (word.under_suspicion(), self.silence >= with_drift(lease));
+        let is_overdue = self.silence >= with_drift(lease) && uptime >= self.time_to_resume();
+        let word = word.under_suspicion();
         Some(Suspect { seat, word, client: self.client(), lease, is_overdue, renewed, unrenewed })
     }
 

@@ -3,7 +3,7 @@
 //! A warden's detectors name their *suspects*, which are the clients' seats that have not been renewed for 4 s. Unless
 //! the warden hears pleas for a suspect itself, it asks each voter what that one has heard. A voter agrees if
 //!
-//! - it could hear pleas for a whole lease, and has heard none for that seat; or
+//! - it could hear pleas for a whole lease, and has heard none for that seat, nor read one in a [`SeatNote`]; or
 //! - it has seen the client's end, and no plea for 4 s.
 //!
 //! Most voters must agree for the same reason. The poll needs no leader and no log. The voters are those of the latest
@@ -20,11 +20,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::hearing::Hearing;
+use super::late_seats::LateSeats;
 use crate::base::jobs::alongside;
 use crate::base::timing::{LATE_RENEWAL, LEASE, POLL_PERIOD, TICK, WIDE_POOL, with_drift};
 use crate::council::pleas::{Hello, Plea, PleadedSeat, Query, SeatId, Vote, Votes};
 use crate::council::{PATIENCE, Reach, Request, Sight, WardenList, decode, encode, within};
-use crate::layout::LeaseWord;
+use crate::layout::{LeaseWord, SeatNote};
 use crate::map::Map;
 use crate::{Fault, Instant, planted};
 
@@ -37,6 +38,7 @@ pub struct Verdicts(Mutex<Known>);
 #[derive(Debug, Default)]
 struct Known {
     hearing: Hearing,
+    late: LateSeats,
     /// The warden's own address, and the number by which its votes go.
     own: (String, u64),
     servers: BTreeMap<usize, Watched>,
@@ -349,6 +351,7 @@ impl Watch<'_> {
         let answers = !matches!(fault, Fault::Unreachable(_));
         let look = if answers || fault.is_unconfirmed() { Look::Unusable } else { Look::Silent };
         self.change(|it| *it = Watched { answers, look: Some(look), ..Watched::default() });
+        self.note_late([]);
     }
 
     /// Hears which wardens the server's map lists.
@@ -387,6 +390,26 @@ impl Watch<'_> {
         *answering -= usize::from(watched.answers);
         change(watched);
         *answering += usize::from(watched.answers);
+    }
+
+    /// Hears which of this server's seats are overdue, each with its client.
+    pub(super) fn note_late(&self, late: impl IntoIterator<Item = (u64, u16)>) {
+        self.0.known().late.set(self.1, late);
+    }
+
+    /// Those of some clients' seats whose clients have an overdue seat on any server.
+    pub(super) fn with_late_clients(&self, seats: impl Iterator<Item = (u64, u16)>) -> Vec<u16> {
+        let late = &self.0.known().late;
+        seats.filter(|&(client, _)| late.of(client).next().is_some()).map(|it| it.1).collect()
+    }
+
+    /// Hears of a note that a client has left on this server, later than `after`.
+    pub(super) fn read_note(&self, client: u64, note: SeatNote, after: Instant) {
+        let Known { late, hearing, .. } = &mut *self.0.known();
+        let is_meant = |it: &SeatId| {
+            note.pleads_for(client, (it.server, it.seat)) || planted!("one-note-keeps-every-seat")
+        };
+        late.of(client).filter(is_meant).for_each(|seat| hearing.read_note(client, seat, after));
     }
 
     /// How long ago this warden last heard a client plead for a seat.
@@ -438,6 +461,7 @@ impl Watch<'_> {
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
         self.change(|it| it.answers = false);
+        self.note_late([]);
         self.0.known().servers.remove(&self.1);
     }
 }

@@ -29,6 +29,10 @@ pub(crate) struct PleaLog {
     pub breaks: Cell<(u32, bool)>,
     /// Is raised by each of its messages, by each such break, and by its death.
     pub news: Signal,
+    /// Whether it pleads only on its connections.
+    pub leaves_no_notes: Cell<bool>,
+    /// When it last left a plea in one of its seats.
+    pub noted_at: Cell<Time>,
     /// What each warden has had from it.
     pub wardens: RefCell<BTreeMap<ClientId, Heard>>,
 }
@@ -48,9 +52,9 @@ impl PleaLog {
         change(self.wardens.borrow_mut().entry(warden.id()).or_default());
     }
 
-    /// When a plea last reached any warden.
+    /// When a plea last reached any warden, or any seat.
     pub fn pleaded_at(&self) -> Time {
-        self.wardens.borrow().values().map(|it| it.pleaded_at).max().unwrap_or_default()
+        self.wardens.borrow().values().map(|it| it.pleaded_at).fold(self.noted_at.get(), Time::max)
     }
 
     /// How many wardens have seen its end, dead ones included.

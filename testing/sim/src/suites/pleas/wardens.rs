@@ -48,9 +48,15 @@ impl Cast {
         self.client().pleas.cuts.borrow_mut().insert(warden.process.id(), until);
     }
 
+    /// Cuts the client off from the first server. Its notes on the others would hide what the wardens hear.
+    fn depend_on_pleas(&self, millis: u64) {
+        self.client().pleas.leaves_no_notes.set(true);
+        self.cut_from(1, millis);
+    }
+
     /// Lets the client plead for over a lease, and go on for this long.
     async fn plead(&self, millis: u64) {
-        self.cut_from(1, 35_000 + millis);
+        self.depend_on_pleas(35_000 + millis);
         self.world().sleep(ms(35_000)).await;
     }
 }
@@ -100,7 +106,7 @@ async fn island(cast: &Cast) {
         cast.part_from(voter, 90_000);
     }
     outside.iter().for_each(|it| inject(world, Kind::CutBoth, 90_000, &it.facets[0]));
-    cast.cut_from(1, 90_000);
+    cast.depend_on_pleas(90_000);
     cast.expect_kept().await;
 }
 
@@ -108,7 +114,7 @@ async fn island(cast: &Cast) {
 async fn deaf_minority(cast: &Cast) {
     let voters = cast.voters();
     voters[..voters.len() / 2].iter().for_each(|it| cast.part_from(it, 100_000));
-    cast.cut_from(1, 70_000);
+    cast.depend_on_pleas(70_000);
     cast.expect_kept().await;
     cast.client().pleas.sends_fin.set(true);
     inject(cast.world(), Kind::Crash, 0, cast.client());
@@ -137,7 +143,7 @@ async fn stale_list(cast: &Cast) {
     wardens::kill(world, ms(70_000));
     restore_settings(server, &earlier);
     cast.part_from(&cast.voter(0), 70_000);
-    cast.cut_from(1, 70_000);
+    cast.depend_on_pleas(70_000);
     cast.expect_kept().await;
 }
 
