@@ -22,7 +22,8 @@ pub struct Args {
 enum GroupAction {
     /// End a group now, whatever its keep time
     #[command(after_help = "The group's parcels are lost, and its members are told that it has \
-        ended. The command may be interrupted and run again.")]
+        ended. The command may be interrupted. Run it again only before the job does, since it ends whichever \
+        group has the name.")]
     End {
         #[command(flatten)]
         pool: PoolFile,
@@ -81,12 +82,20 @@ fn end(pool: &PoolFile, name: String, yes: bool) -> Result<()> {
         "the group was not ended; add --yes to go on without a question"
     );
     // The job may begin its next group meanwhile, so the name will not do.
+    let mut silent = None;
     for group in groups {
         match admin::end_group_by_id(pool, group) {
             Err(refusal @ Error::Invalid(Invalid::Change(_))) => return Err(refusal.into()),
-            other => other.context("the group's pages are not all back; run this again later")?,
+            Err(error @ Error::NoAnswer { .. }) => silent = Some(error),
+            other => other.context(
+                "the group may have ended or not; see `keelring status`, since a repeat would end a later group of its name",
+            )?,
         }
     }
+    silent.map_or(Ok(()), Err).context(
+        "the group has ended for good, and a repeat would only end a later group of its name. \
+         The wardens free the rest of its pages when this server is back",
+    )?;
     say("The group has ended, and its pages are back.");
     Ok(())
 }

@@ -47,11 +47,17 @@ fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result
         admin::greet(&pool, server)?;
         return Ok(format!("server {server} answers"));
     }
-    if pool.address(server).is_none() {
-        pool = admin::configuration(&pool).map_or(pool, |now| now.pool);
+    if let Err(error) = admin::geometry(&pool, server) {
+        // The file may be from before this machine got the number.
+        let now = admin::configuration(&pool).map(|now| now.pool);
+        pool = match now {
+            Ok(now) if now.address(server).is_some_and(|it| Some(it) != pool.address(server)) => {
+                now
+            }
+            _ => return address_of(&pool, server).and(Err(error.into())),
+        };
+        admin::geometry(&pool, server)?;
     }
-    address_of(&pool, server)?;
-    admin::geometry(&pool, server)?;
     // Only the other servers can say that a region was replaced or removed. Their silence is not this node's fault.
     let (sender, refusal) = mpsc::channel();
     std::thread::Builder::new().spawn(move || {

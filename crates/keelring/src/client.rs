@@ -109,11 +109,11 @@ impl Client {
         shared.await_homes(keeps_reserve);
         match shared.stopped.load(Acquire) {
             true => client.stop().and(Err(Error::Closed)),
-            false => client.first_complaint().map_or(Ok(client), Err),
+            false => client.first_complaint(pool).map_or(Ok(client), Err),
         }
     }
 
-    fn first_complaint(&self) -> Option<Error> {
+    fn first_complaint(&self, file: &Pool) -> Option<Error> {
         if self.shared.pool.load().numbers().next().is_none() {
             let why = "every server in the pool file was removed; get a newer pool file";
             return Some(Invalid::Pool(why.into()).into());
@@ -121,7 +121,11 @@ impl Client {
         let none_works =
             !self.cache.server_numbers().any(|at| self.cache.is_valid(at, clock::now()));
         // A refused handshake proves nothing, since a stranger may have a stopped node's port.
-        self.shared.first_unusable(|why| none_works || matches!(why, Unusable::Foreign { .. }))
+        // Nor does another server at an address that the pool has since replaced.
+        let is_listed = |server| self.shared.pool.load().address(server) == file.address(server);
+        self.shared.first_unusable(|server, why| {
+            none_works || matches!(why, Unusable::Foreign { .. }) && is_listed(server)
+        })
     }
 
     /// Grabs a page, within the deadline in the [`Options`].

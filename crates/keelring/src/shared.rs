@@ -212,7 +212,7 @@ impl Shared {
             Refusal::Contention => Busy::Contention.into(),
             Refusal::Unreachable(servers) => {
                 let is_all = self.cache.lenders().all(|server| servers.contains(server.get()));
-                let unusable = is_all.then(|| self.first_unusable(|_| true)).flatten();
+                let unusable = is_all.then(|| self.first_unusable(|_, _| true)).flatten();
                 unusable.unwrap_or(Busy::Unreachable(servers).into())
             }
             Refusal::LeaseLost(lease) => {
@@ -225,14 +225,14 @@ impl Shared {
     }
 
     /// The error of the first lender that answers but cannot be used, for a reason that `matters`.
-    pub fn first_unusable(&self, matters: impl Fn(&Unusable) -> bool) -> Option<Error> {
+    pub fn first_unusable(&self, matters: impl Fn(usize, &Unusable) -> bool) -> Option<Error> {
         let is_unusable = |&server: &ServerId| self.servers[server].is_unusable.load(Acquire);
         self.cache.lenders().filter(is_unusable).find_map(|server| {
             let problem = self.servers[server].problem.load_full()?;
             // The server lends by now, so these reasons are out of date.
             let is_stale = |why: &_| matches!(why, Unusable::Draining | Unusable::Removed);
             let is_meant =
-                matches!(&*problem, Fault::Unusable(why) if !is_stale(why) && matters(why));
+                matches!(&*problem, Fault::Unusable(why) if !is_stale(why) && matters(server.get(), why));
             is_meant.then(|| self.pool.load().explain(server.get(), (*problem).clone()))
         })
     }

@@ -40,7 +40,7 @@ fn a_group_ends_by_command_while_a_server_is_down_and_its_pages_come_back_with_t
     let job = client.join_group("job", KEEP).unwrap();
     job.put(b"", &vec![7; (PAGES as usize + 1) * PAGE_SIZE]).unwrap();
     cluster.kill(1);
-    fails(&file, "group end job --yes", "run this again");
+    fails(&file, "group end job --yes", "has ended for good");
     assert!(matches!(job.list(), Err(Error::Parcel(ParcelError::GroupEnded { .. }))));
     cluster.restart(1).unwrap();
     client.close().unwrap();
