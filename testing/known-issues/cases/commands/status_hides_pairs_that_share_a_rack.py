@@ -35,6 +35,7 @@ def test() -> tuple[bool, str]:
     for warden in pool.warden_at:
         pool.start_warden(warden)
     pool.must("format", "--seats", 64)
+    pool.await_wardens(3)
     job = Client(pool)
     group = job.must("join", "nightly", 3000)
     parcels = {f"part{n}": job.must("put", group, f"part{n}", 500_000, 2) for n in range(300)}

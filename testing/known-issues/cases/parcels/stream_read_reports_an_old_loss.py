@@ -9,9 +9,11 @@ Control: another call has had that notice.
 import time
 
 import keelring
-from _pool import Pool, attempt, content, main
+from _pool import Pool, attempt, content, main, until
 
 SIZE = 8 << 20
+# How long the client gets to restore the copies, once their server is back.
+RESTORE_S = 2.5
 
 
 def trial(control: bool) -> tuple[bool, str]:
@@ -20,7 +22,8 @@ def trial(control: bool) -> tuple[bool, str]:
     stream = client.stream(copies=2)
     stream.write(data)
     pool.reboot(0)
-    time.sleep(20)
+    until(lambda: pool.status()["servers"][0]["problem"] is None, 60, "the wardens' format")
+    time.sleep(RESTORE_S)
     if control:
         attempt(client.grab, 1)
     pool.kill(1)

@@ -24,13 +24,15 @@ from _pool import CONTROL, Pool, SetUp, main
 
 PAUSE = "--pause" in sys.argv
 WRITE = """
-stop, count = False, iter(range(10**9))
+stop, count, has_put = False, iter(range(10**9)), threading.Event()
 def work():
     while not stop:
         keys = [b"%d" % next(count) for _ in range(16)]
         g.put_many([it * 9 for it in keys], keys=keys, copies=2)
+        has_put.set()
 threads = [threading.Thread(target=work) for _ in range(8)]
 [it.start() for it in threads]
+assert has_put.wait(30), "no put has succeeded"
 """
 LOOK = """
 def look(known):
