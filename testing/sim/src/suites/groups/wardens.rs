@@ -136,6 +136,16 @@ scene!("groups/spoiled-label", 0..2, |seed, traced| {
     })
 });
 
+// The leader has had the time to mend that label, so the job's next run gets its group.
+scene!("groups/label-is-mended", 0..2, |seed, traced| {
+    let text = "2 servers: a join 1h; a seal 0; a exit; wait 4s";
+    perform(text.into(), seed, traced, false, async |stage| {
+        let node = &stage.world().node;
+        node.set_word(node.layout.group_label(0), 0);
+        stage.play("wait 12s; wardens restored 1s; b start; b join 1h; b list").await;
+    })
+});
+
 // A cold start forgets a member that runs, but reaches no warden. It reaches them in the end, or crashes first.
 play!("groups/forgotten-member-without-a-warden", "1 server, steady: a join 4s; a seal 0; wardens saved; b join 4s; a exit; wait 1s;
     b alone 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 30s; sealed 1; [wait 20s; b list; b leave|b crash; wait 2s]; expires after 4s");
