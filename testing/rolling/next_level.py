@@ -34,7 +34,7 @@ EDITS = [
         "    let verdict: [u8; 80]",
     ),
     ("control/src/state/mod.rs", "    has_guessed: Row<bool>,", "    has_guessed: Row<bool>, commands: Row<u64>,"),
-    ("control/src/state/mod.rs", "        has_guessed,\n", "        has_guessed, commands,\n"),
+    ("control/src/state/mod.rs", "        fenced_everywhere,\n", "        fenced_everywhere, commands,\n"),
     (
         "control/src/state/mod.rs",
         "let outcome = self.obey(command);",
