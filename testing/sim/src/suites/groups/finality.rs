@@ -98,7 +98,7 @@ play!(
 );
 
 // A free marks one root of a pair. A list that lacks the other's server, and one that has it, must agree.
-scene!("gone/list-beside-one-mark", 0..2, |seed, traced| {
+scene!("gone/list-beside-one-mark", 0..24, |seed, traced| {
     let text = "3 servers, steady: a join 1h; b join 1h; a pair 0,1; b read 0; b cut 1 9s; wait 3s;
         & at verb a 1 0 reset 0s root.mark then a cut 1 2s; a may within 200ms free; wait 2s";
     perform(text.into(), seed, traced, false, async |stage| {

@@ -44,13 +44,14 @@ scene!("places/repair-among-empty-shares", 0..16, |seed, traced| {
 });
 
 // A member seals into the share once that is shut.
-scene!("places/seal-into-a-shut-share", 0..16, |seed, traced| {
+scene!("places/seal-into-a-shut-share", 0..20, |seed, traced| {
     perform(FULL.into(), seed, traced, false, async move |stage| {
         let subject = format!("a:{}", last_group(stage));
         let steps = "X seal 2; X free; X grab 2; leader far 100ms from 2 for 60s; down 0 90s";
         stage.play(&steps.replace('X', &subject)).await;
         await_word(stage, |it| it.is_shut).await;
-        stage.play(&"wait 0s~1s; X crowded seal; whole 60s; X list".replace('X', &subject)).await;
+        stage.world().sleep(ms(60 * (seed % 20))).await;
+        stage.play(&"X crowded seal; whole 60s; X list".replace('X', &subject)).await;
     })
 });
 
