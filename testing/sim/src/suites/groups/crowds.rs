@@ -180,6 +180,16 @@ play!(
     [wait 0s|leader killed 20s|leader pause 20s]; wait 1s; a within 1s grab 0*60; a seal"
 );
 
+// A full team frees its parcels while there is no leader. It has its room whenever the next one comes.
+scene!("groups/team-at-the-wardens-return", 0..8, |seed, traced| {
+    let away = 14_000 + seed % 8 * 250;
+    let text = format!(
+        "1 server, 256 pages, 512 slots, checked, steady: a join 1h; a seal 0*32; team 32; wait 3s; leader killed {away}ms;
+        a free; wait 13s; 30 times a within 300ms seal 0*8 then a free then wait 200ms"
+    );
+    perform(text, seed, traced, false, async |_| {})
+});
+
 // A team has freed what it had when its last leader went.
 play!(
     "groups/team-without-a-leader",
