@@ -12,6 +12,8 @@ We rejected a fixed share of the room for each client. One hungry client among i
 
 **Cost.** Without a leader, each step of a client's growth waits for a few round trips, which read every seat in use on its servers. Each client that has grown also counts all servers, every 2 s in a small pool and more seldom in a large one. With a leader, nothing changes. We did not time this.
 
-**What is left.** Grabs that begin within one reading of each other do not see each other. In a large pool, pages on other servers show only in the background's count.
+**What is left.** Grabs that begin within one reading of each other do not see each other. In a large pool, pages on other servers show only in the background's count. So do those on a server whose reading takes over 450 ms.
+
+The readings made three older planted bugs harmless in their scenes. `client-keeps-no-tally` and `time-renews-an-allowance` have other scenes now. `tally-misses-teammates` and `time-renews-an-allowance` now also turn the readings off, so they test the rules that remain when those come too late.
 
 **Tests.** `without_a_leader_teammates_do_not_each_take_the_room`, and the case `team_of_many_passes_its_limit_without_a_leader`.

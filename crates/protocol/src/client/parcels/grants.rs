@@ -37,6 +37,12 @@ impl Parcels {
             match self.groups.ask_for_room(wish.clone(), RENEWAL).await {
                 Some(grant) => return grant,
                 None if planted!("growth-needs-a-leader") => return wish.taken,
+                // These two rules stand behind the readings, for when those come too late.
+                None if planted!("tally-misses-teammates")
+                    || planted!("time-renews-an-allowance") =>
+                {
+                    return wish.most;
+                }
                 None => ceiling.is_unled.set(true),
             }
         }

@@ -231,6 +231,13 @@ play!(
     20 times a may within 3s seal 0*2; at-most 16"
 );
 
+// The same in a team that is far from full, so that nobody counts it in the background.
+play!(
+    "groups/team-writer-beside-a-lesser-holder",
+    "1 server, 256 pages, 512 slots, checked, steady: a join 1h; a seal 0; b join 1h; b grab 0*[28|32]; team 48; wait 3s; leader killed 90s;
+    20 times a may within 3s seal 0*2; at-most 24"
+);
+
 // A teammate frees what a client has sealed.
 play!(
     "groups/team-writer-and-reader",
