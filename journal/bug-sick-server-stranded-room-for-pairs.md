@@ -12,7 +12,7 @@
 | Three servers of 256 MiB, of which one loses 5% of its packets | The pool's free pages at the first refusal |
 |---|---|
 | Before, three runs | 4.9%, 11.2% and 16.7% |
-| After, four runs | 0.6%, 0.6%, 1.8% and 3% |
+| After, ten runs | At most 3%, and about 1% or less in seven |
 
 **Cost.** More pairs use the sick server, and so are slow. Filling the pool took 18 to 26 s, where it had taken 11 to 16 s. The machine was busy.
 

@@ -8,7 +8,7 @@
 
 We rejected a fixed share of the room for each client. One hungry client among idle ones would be refused far below the limit, and grabs would then need a warden after all.
 
-**Figures.** The eight clients of the case now hold 2,112 pages under a limit of 2,048.
+**Figures.** The eight clients of the case held 16,384 pages under a limit of 2,048, and now hold 2,112.
 
 **Cost.** Without a leader, each step of a client's growth waits for a few round trips, which read every seat in use on its servers. Each client that has grown also counts all servers, every 2 s in a small pool and more seldom in a large one. With a leader, nothing changes. We did not time this.
 
