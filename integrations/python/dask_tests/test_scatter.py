@@ -1,6 +1,6 @@
 """The plug-in keeps scattered inputs for a restart. That must never give a job another's rows."""
 
-import asyncio
+import uuid
 
 import dask
 import dask.array as da
@@ -12,11 +12,13 @@ import pytest
 import rig
 from dask.delayed import Delayed
 from distributed import Client, Future
+from distributed.protocol import to_serialize
 from rig import META, PARTS, Gate, cluster, eventually, mix
 
 from keelring import LocalPool
 
 NAMES = [f"part-{at}" for at in range(PARTS)]
+KEPT = "keelring-kept-"
 
 
 def batch(client: Client, gate: Gate) -> Future:
@@ -31,7 +33,7 @@ def batch(client: Client, gate: Gate) -> Future:
     return job
 
 
-def test_scattered_inputs_go_as_soon_as_their_shuffle_ends(
+def test_scattered_names_are_free_when_their_shuffle_ends(
     pool: LocalPool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("keelring.dask.scheduler._TIDY_PERIOD_MS", 10**7)
@@ -55,9 +57,7 @@ def test_a_persisted_result_of_scattered_inputs_stays_for_a_restart(
         rig.await_copies(client, "transfer", 8)
         rig.wipe(pool)
     assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
-    scheduler = client.cluster.scheduler
-    kept = [scheduler.tasks.get(future.key) for future in client.futures_of(table)]
-    eventually(lambda: not any(task and task.state == "memory" for task in kept))
+    eventually(lambda: not held_by_workers(client, KEPT))
 
 
 @pytest.mark.parametrize("direct", [False, True])
@@ -68,23 +68,18 @@ def test_a_scatter_replaces_a_value_that_only_a_shuffle_keeps(
     first = batch(client, gate := Gate(8))
     with gate.holding():
         rig.await_copies(client, "transfer", 8)
-        spent = [task for task in rig.results(client, "part-") if not task.waiters]
-        assert len(spent) >= 8
         new = []
-        for task in spent:
-            others = set(client.cluster.scheduler.workers) - {at.address for at in task.who_has}
-            rows = {task.key: pd.DataFrame({"id": [0], "lot": 1.0})}
-            new += client.scatter(rows, workers=[min(others)], direct=direct).values()
+        for key in await_spent(client):
+            rows = {key: pd.DataFrame({"id": [0], "lot": 1.0})}
+            other = min(client.cluster.scheduler.workers)
+            new += client.scatter(rows, workers=[other], direct=direct).values()
         for worker in client.cluster.scheduler.workers:
             seen = client.submit(pd.concat, new, workers=[worker], pure=False)
             assert set(seen.result(rig.PATIENCE_S).lot) == {1}
         if is_lost:
             rig.wipe(pool)
-    if is_lost:
-        eventually(first.done)
-        assert first.cancelled()
-    else:
-        assert (rig.ids(first), set(first.result().lot)) == (rig.ALL, {0})
+    assert (rig.ids(first), set(first.result().lot)) == (rig.ALL, {0})
+    assert ("lost" in rig.events(client)) == is_lost
 
 
 @pytest.mark.parametrize("way", ["through the scheduler", "direct", "from a task"])
@@ -97,7 +92,7 @@ def test_a_scatter_replaces_a_kept_value_on_its_own_worker(pool: LocalPool, way:
     with cluster(pool.pool_file, n_workers=1, threads_per_worker=2 * PARTS) as client:
         first = batch(client, gate := Gate(8))
         with gate.holding():
-            spent = await_spent(client, "part-")
+            spent = await_spent(client)
             if way == "from a task":
                 task = client.submit(lambda: scatter(distributed.get_client(), spent))
                 assert task.result(rig.PATIENCE_S) == {1}
@@ -106,12 +101,21 @@ def test_a_scatter_replaces_a_kept_value_on_its_own_worker(pool: LocalPool, way:
         assert (rig.ids(first), set(first.result().lot)) == (rig.ALL, {0})
 
 
-def await_spent(client: Client, name: str) -> list[str]:
-    """The keys of the inputs that only the plug-in keeps, once eight have been shuffled."""
-    eventually(lambda: len(rig.results(client, "transfer")) == 8)
-    spent = [task.key for task in rig.results(client, name) if not task.waiters]
-    assert len(spent) >= 8
-    return spent
+def held_by_workers(client: Client, name: str) -> set[str]:
+    workers = client.cluster.workers.values()
+    return {key for worker in workers for key in list(worker.data) if str(key).startswith(name)}
+
+
+def await_spent(client: Client) -> list[str]:
+    """The names of the inputs, once Dask has freed them and the plug-in keeps their values."""
+    eventually(lambda: len(rig.results(client, KEPT)) == PARTS)
+    assert client.cluster.scheduler.tasks.keys().isdisjoint(NAMES)
+    eventually(lambda: not held_by_workers(client, "part-"))
+    # As in plain Dask, a scatter must not overtake a worker's report that it has freed a value.
+    for worker in client.cluster.workers.values():
+        worker.loop.add_callback(worker.log_event, topic := uuid.uuid4().hex, "freed")
+        eventually(lambda topic=topic: client.get_events(topic))
+    return NAMES
 
 
 def test_a_tasks_scatter_leaves_a_value_in_use_as_dask_does(pool: LocalPool) -> None:
@@ -129,8 +133,7 @@ def test_no_earlier_task_takes_a_new_scatter_for_its_input(client: Client) -> No
     first = batch(client, gate := Gate(8))
     tasks = client.cluster.scheduler.tasks
     with gate.holding():
-        spent = await_spent(client, "part-")
-        assert all(tasks[key].dependents for key in spent)
+        spent = await_spent(client)
         new = client.scatter(dict.fromkeys(spent, 7))
         assert not any(tasks[key].dependents for key in spent)
     assert (rig.ids(first), client.gather(new)) == (rig.ALL, dict.fromkeys(spent, 7))
@@ -143,18 +146,24 @@ def test_a_scatter_leaves_a_value_in_use_as_dask_does(pool: LocalPool) -> None:
             assert client.gather(futures) == [1, 1]
 
 
-def test_a_scatter_that_meets_the_end_of_a_shuffle_keeps_its_value(pool: LocalPool) -> None:
-    with cluster(pool.pool_file, n_workers=1) as client:
-        first = batch(client, gate := Gate(8))
-        (worker,) = client.cluster.scheduler.workers
-        with gate.holding():
-            key, *_ = await_spent(client, "part-")
-            client.sync(client.rpc(worker).update_data, data={key: 7})
-        assert rig.ids(first) == rig.ALL
-        eventually(lambda: len(rig.results(client, "part-")) <= 1)
-        assert [task.key for task in rig.results(client, "part-")] == [key]
-        client.sync(client.scheduler.update_data, who_has={key: [worker]}, nbytes={}, client="it")
-        assert client.sync(client.scheduler.gather, keys=[key])["data"] == {key: 7}
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_slow_scatter_and_an_earlier_shuffle_keep_their_own_values(
+    client: Client, pool: LocalPool, is_lost: bool
+) -> None:
+    """The first job ends or restarts while only the workers know of the new values."""
+    first, workers = batch(client, gate := Gate(8)), [*client.nthreads()]
+    with gate.holding():
+        rig.await_copies(client, "transfer", 8)
+        new = dict.fromkeys(await_spent(client), pd.DataFrame({"id": [0], "lot": 1.0}))
+        for worker in workers:
+            client.sync(client.rpc(worker).update_data, data=to_serialize(new))
+        client.amm.run_once()
+        if is_lost:
+            rig.wipe(pool)
+    assert (rig.ids(first), set(first.result().lot)) == (rig.ALL, {0})
+    eventually(lambda: not held_by_workers(client, KEPT))
+    for worker in client.cluster.workers.values():
+        assert [set(worker.data[key].lot) for key in new] == [{1}] * len(new)
 
 
 def release(client: Client, *futures: Future) -> None:
@@ -214,34 +223,13 @@ def test_a_query_may_repeat_a_finished_shuffle_whose_inputs_are_gone(client: Cli
         np.testing.assert_array_equal(result.compute(), factor * whole)
 
 
-def test_a_broadcast_never_takes_a_kept_value_for_its_copy(
-    client: Client, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def remove_once_asked(worker: str, keys: list[str], stimulus_id: str) -> None:
-        """The order reaches the worker only after the request to fetch the new value."""
-
-        async def late(who_has: dict) -> object:
-            fetching = asyncio.ensure_future(gather(who_has=who_has))
-            await asyncio.sleep(0)
-            holder.stream_handlers["remove-replicas"](keys=keys, stimulus_id=stimulus_id)
-            await asyncio.sleep(0.3)  # The news of the removal also overtakes the reply.
-            return await fetching
-
-        scheduler.remove_replica(scheduler.tasks[key], scheduler.workers[worker])
-        (holder,) = (each for each in client.cluster.workers.values() if each.address == worker)
-        gather, holder.handlers["gather"] = holder.handlers["gather"], late
-
-    scheduler, first = client.cluster.scheduler, batch(client, gate := Gate(8))
+def test_a_broadcast_never_takes_a_kept_value_for_its_copy(client: Client) -> None:
+    first = batch(client, gate := Gate(8))
     client.amm.stop()
     with gate.holding():
-        key, *_ = await_spent(client, "part-")
-        others = set(scheduler.workers) - {at.address for at in scheduler.tasks[key].who_has}
-        other = min(others or scheduler.workers)
-        with monkeypatch.context() as patches:
-            patches.setattr(scheduler, "request_remove_replicas", remove_once_asked)
-            new = client.scatter({key: 7}, workers=[other])
-        client.replicate([new[key]])
-        assert [each.data.get(key) for each in client.cluster.workers.values()] == [7] * 3
+        new = client.scatter(dict.fromkeys(await_spent(client), 7), broadcast=True)
+        for worker in client.cluster.workers.values():
+            assert [worker.data.get(key) for key in new] == [7] * len(new)
     assert rig.ids(first) == rig.ALL
 
 
@@ -255,8 +243,80 @@ def test_an_input_that_is_persisted_late_stays_for_a_restart(
         eventually(lambda: job.key in client.cluster.scheduler.tasks)
         release(client, *parts)
     with gate.holding():
-        eventually(lambda: not rig.results(client, "DataFrame-"))
+        distributed.wait(table, rig.PATIENCE_S)
+        eventually(lambda: not rig.results(client, "DataFrame-") + rig.results(client, KEPT))
         release(client, *client.futures_of(table))
         rig.await_copies(client, "transfer", 8)
         rig.wipe(pool)
     assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
+
+
+def test_the_input_of_a_pending_step_stays_for_a_restart(client: Client, pool: LocalPool) -> None:
+    parts = client.scatter([rig.draw(at) for at in range(PARTS)])
+    table = dd.from_delayed(parts, meta=META).map_partitions(Gate(), meta=META).persist()
+    distributed.wait(table, rig.PATIENCE_S)
+    pending = table.map_partitions(slow := Gate(0), meta=META).persist()
+    with slow.holding():
+        release(client, *parts, *client.futures_of(table))
+        job = client.compute(mix(pending.map_partitions(gate := Gate(8), meta=META), "id"))
+        eventually(lambda: job.key in client.cluster.scheduler.tasks)
+        release(client, *client.futures_of(pending))
+    with gate.holding():
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
+
+
+def test_a_persisted_shuffle_of_scattered_inputs_stays_for_the_next_ones_restart(
+    client: Client, pool: LocalPool
+) -> None:
+    parts = client.scatter([rig.draw(at) for at in range(PARTS)])
+    distributed.wait(table := mix(dd.from_delayed(parts, meta=META)).persist(), rig.PATIENCE_S)
+    release(client, *parts)
+    job = client.compute(mix(table.map_partitions(gate := Gate(8), meta=META), "id"))
+    with gate.holding():
+        release(client, *client.futures_of(table))
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
+
+
+@pytest.mark.parametrize("lot", [0.0, 1.0])
+def test_two_batches_with_the_same_names_both_survive_a_loss(
+    client: Client, pool: LocalPool, lot: float
+) -> None:
+    """Each batch has a scatter, tasks after it, and a task beside it, all under the same names."""
+
+    def start(lot: float, late: Gate) -> Future:
+        parts = client.scatter({name: rig.draw(at) for at, name in enumerate(NAMES)})
+        lots = dask.delayed(float)(lot, dask_key_name="lot")
+        assign = dask.delayed(lambda rows, lot: rows.assign(lot=lot))
+        tiles = [assign(it, lots, dask_key_name=f"tile-{it.key}") for it in parts.values()]
+        job = client.compute(rig.mix_after(dd.from_delayed(tiles, meta=META), late))
+        eventually(lambda: job.key in client.cluster.scheduler.tasks)
+        release(client, *parts.values())
+        held.append(parts)
+        return job
+
+    held: list[dict[str, Future]] = []
+    first = start(0.0, late := Gate(0))
+    with late.holding(1):
+        await_spent(client)
+        eventually(lambda: not held_by_workers(client, "lot"))
+        second = start(lot, late)
+        rig.await_copies(client, "transfer", 2 * PARTS)
+        rig.wipe(pool)
+    assert [rig.ids(first), rig.ids(second)] == [rig.ALL] * 2 and "lost" in rig.events(client)
+    assert [set(job.result().lot) for job in (first, second)] == [{0}, {lot}]
+
+
+def test_a_restart_among_the_outputs_takes_the_kept_inputs(pool: LocalPool) -> None:
+    """The worker remembers the transfers, and with them the old names of their inputs."""
+    with cluster(pool.pool_file, n_workers=1, threads_per_worker=1) as client:
+        parts = client.scatter([rig.draw(at) for at in range(PARTS)])
+        frame = mix(dd.from_delayed(parts, meta=META)).map_partitions(gate := Gate(1), meta=META)
+        job = client.futures_of(frame.persist())
+        with gate.holding(2):
+            release(client, *parts)
+            rig.wipe(pool)
+        assert rig.ids(*job) == rig.ALL and "lost" in rig.events(client)

@@ -36,6 +36,20 @@ def await_inputs(client: distributed.Client, count: int) -> None:
         time.sleep(0.2)
 
 
+def await_freed(client: distributed.Client) -> None:
+    """Waits until plain Dask would have freed each `part-`, and its messages about that have arrived."""
+
+    def is_needed(dask_scheduler: distributed.Scheduler) -> bool:
+        tasks = [task for key, task in dask_scheduler.tasks.items() if str(key).startswith("part-")]
+        wanters = {each.client_key for task in tasks for each in task.who_wants or ()}
+        return any(task.waiters for task in tasks) or client_id in wanters
+
+    client_id = client.id
+    while client.run_on_scheduler(is_needed):
+        time.sleep(0.05)
+    client.gather([client.submit(int, workers=[worker], pure=False) for worker in client.nthreads()])
+
+
 def events(client: distributed.Client) -> list[str]:
     return [event["action"] for _, event in client.get_events("keelring")]
 

@@ -34,9 +34,9 @@ class History:
 
     def __init__(self) -> None:
         # A task that is to run again has no entry until it does.
-        self._last: dict[Key, Run] = {}
+        self._last: dict[TaskState, Run] = {}
         self._replaced: list[Run] = []
-        self._series: dict[Key, list[Run]] = {}
+        self._series: dict[TaskState, list[Run]] = {}
         # For each shuffle, the runs of its transfer tasks with their digests, and of its barrier.
         self._digests: dict[str, dict[Run, bytes]] = {}
         self._barriers: dict[str, set[Run]] = {}
@@ -46,10 +46,10 @@ class History:
             self.forget(id_from_key(task.key))
             self.close(task)
         elif state == "processing":
-            inputs = (self._last.get(each.key) for each in task.dependencies)
-            series = self._series.setdefault(task.key, [])
-            self._last[task.key] = Run(task, tuple(filter(None, inputs)), series)
-        elif not (run := self._last.get(task.key)):
+            inputs = (self._last.get(each) for each in task.dependencies)
+            series = self._series.setdefault(task, [])
+            self._last[task] = Run(task, tuple(filter(None, inputs)), series)
+        elif not (run := self._last.get(task)):
             return
         elif state in ("memory", "erred"):
             run.has_ended = True
@@ -57,28 +57,23 @@ class History:
                 self._note_result(run)
                 self.note_future(task)
         elif not run.has_ended:
-            del self._last[task.key]
+            del self._last[task]
         elif state == "waiting":
-            self._replaced.append(self._last.pop(task.key))
+            self._replaced.append(self._last.pop(task))
             run.replaced.append(run)
         elif state == "released" and has_future(task):
             run.is_shown = False  # Dask has lost the result, and gives that future the next one.
 
     def note_future(self, task: TaskState) -> None:
-        if is_persisted(task) and (run := self._last.get(task.key)):
+        if is_persisted(task) and (run := self._last.get(task)):
             run.is_shown = True
 
     def close(self, task: TaskState) -> None:
         """The task's last run is final. Another one would be for a new job, and not replace it."""
-        self._series.pop(task.key, None)
-        if run := self._last.pop(task.key, None):
+        self._series.pop(task, None)
+        if run := self._last.pop(task, None):
             for each in run.inputs:
                 each.escapes += 1
-
-    def note_overwritten(self, kept: TaskState) -> None:
-        """The key has a new value, so the runs that took the old one cannot start afresh."""
-        for run in filter(None, (self._last.get(task.key) for task in kept.dependents)):
-            run.escapes += 1
 
     def take_replaced(self) -> list[Run]:
         """The finished runs whose tasks a fault has made wait again, since the last call."""
@@ -117,7 +112,7 @@ class History:
 
     def stands(self, run: Run) -> bool:
         """Whether no other run of its task has followed, or is about to."""
-        return self._last.get(run.task.key) is run
+        return self._last.get(run.task) is run
 
     def gone_inputs(self, run: Run) -> Iterable[Run]:
         """The run's inputs, except results that are still there, or that are checked."""
@@ -133,7 +128,7 @@ class History:
         takers = {task for run in runs for task in run.task.dependents}
         barriers = (at for at in takers if (id := id_from_key(at.key)) and not self.has_digests(id))
         inputs = (task for barrier in barriers for task in barrier.dependencies)
-        return {run for task in inputs if (run := self._last.get(task.key))}
+        return {run for task in inputs if (run := self._last.get(task))}
 
     def heirs(self, runs: Iterable[Run], passes: Callable[[Run], bool] = bool) -> set[Run]:
         """The runs and all that came of them, by way of runs that `passes` accepts."""

@@ -18,16 +18,6 @@ def behind(tasks: Iterable[TaskState]) -> set[TaskState]:
     return reach(tasks, lambda task: () if is_persisted(task) else task.dependencies)
 
 
-def irreplaceable_behind(tasks: Iterable[TaskState]) -> set[TaskState]:
-    """The inputs that nothing could compute again: scattered values, and results made of such."""
-    inputs = behind(tasks)
-    persisted = set(filter(is_persisted, inputs))
-    earlier = reach(persisted, lambda task: task.dependencies)
-    origins = (task for task in earlier if not task.run_spec or task.has_lost_dependencies)
-    made = reach(origins, lambda task: task.dependents & earlier)
-    return {task for task in inputs if not task.run_spec} | (made & persisted)
-
-
 def needed_for(tasks: Iterable[TaskState]) -> set[TaskState]:
     """The tasks and their inputs, back to those that have a result or are already under way."""
     return reach(tasks, lambda at: at.dependencies if at.state in ("released", "erred") else ())
@@ -54,11 +44,6 @@ def is_only_kept(task: TaskState) -> bool:
     """Whether this result exists only because the plug-in keeps it."""
     wanters = [at.client_key for at in task.who_wants or ()]
     return task.state == "memory" and not task.waiters and wanters == [KEEPER]
-
-
-def ends_a_shuffle(task: TaskState) -> bool:
-    """Whether this is a barrier for which no output waits any more, or one of its outputs."""
-    return any(id_from_key(at.key) and not at.waiters for at in (task, *task.dependencies))
 
 
 def reach(nodes: Iterable[_Node], step: Callable[[_Node], Iterable[_Node]]) -> set[_Node]:

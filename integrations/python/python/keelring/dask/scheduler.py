@@ -85,7 +85,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         # The P2P shuffles that may hold rows from an input's earlier run, and must restart.
         self._spoilt: set[str] = set()
         self._history = History()
-        self._kept = KeptInputs(scheduler, lambda task: self._history.note_overwritten(task))
+        self._kept = KeptInputs(scheduler)
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
         self._due: list[str] | None = None
@@ -101,6 +101,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._losses.clear()
         self._spoilt.clear()
         self._history = History()
+        self._kept.clear()
         self._close_groups()
 
     async def close(self) -> None:
@@ -120,7 +121,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._end_finished_behind(keys)
         for key in keys:
             self._history.note_future(scheduler.tasks[key])
-        self._kept.keep_behind(filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks))))
+        self._kept.watch(filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks))))
 
     def _retry(self, keys: Collection[Key], client: str | None = None) -> Any:
         self._end_finished_behind(keys)
@@ -188,7 +189,6 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     ) -> None:
         task = self.scheduler.tasks[key]
         self._history.note(task, finish)
-        self._kept.note(task)
         if finish == "released" and (start == "memory" or _has_lost_input(task, start)):
             self._note_resent(task)
         is_sent_again = (start, finish) == ("processing", "released") and task.waiters
@@ -200,6 +200,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 self.scheduler.client_desires_keys([key], KEEPER)
             copy_result(self.scheduler, task, stimulus_id)
         elif finish == "forgotten":
+            self._kept.forget(task)
             self._losses.pop(id_from_key(key), None)
             for source in task.dependencies:
                 if not source.dependents and id_from_key(source.key) in self._pooled:
@@ -395,6 +396,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 self._pooled[id].is_lost = True
             else:
                 self._start_again(id, stimulus_id)
+        self._kept.allow_drop(results)
         keys = [at.key for at in results if at.state == "memory" and not id_from_key(at.key)]
         self.scheduler.transitions(dict.fromkeys(keys, "released"), stimulus_id)
 

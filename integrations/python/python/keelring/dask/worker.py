@@ -23,7 +23,7 @@ from keelring.dask.errors import losses_unwrapped
 from keelring.dask.history import INPUT
 from keelring.dask.manifest import ENTRY, Block, Manifest, Receipt
 from keelring.dask.pool import POOL_ERRORS, Pool, close_apart
-from keelring.dask.scatters import accept_new_values
+from keelring.dask.renames import follow_renames
 from keelring.dask.store import Store
 
 # Every worker gets the manifest, so entries of more bytes than this go into the pool.
@@ -179,7 +179,7 @@ class PoolWorkerPlugin(ShuffleWorkerPlugin):
     def setup(self, worker: Worker) -> None:
         super().setup(worker)
         worker.handlers.update(keelring_read=self._read_kept, keelring_relay=self._relay)
-        accept_new_values(worker)
+        follow_renames(worker)
 
     def barrier(self, shuffle_id: str, run_ids: Sequence[Any]) -> Any:
         numbers = [getattr(each, "run_id", each) for each in run_ids]
