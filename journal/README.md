@@ -475,6 +475,80 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A caller that asked every 0.6 s waited for 1.2 s](bug-first-debt-waited-for-a-tick.md)
+- [A client lost one lease while it renewed the others](bug-renewing-client-lost-a-lease.md)
+- [A client that lacked only its link to the leader could use no group](bug-client-needed-its-link-to-the-leader.md)
+- [A deposed leader lowered a server's mark](bug-deposed-leader-lowered-a-mark.md)
+- [A drain silently stopped all puts of pairs](bug-drain-stopped-puts-of-pairs.md)
+- [A drain that lacked room advised an eviction](bug-stuck-drain-advised-an-eviction.md)
+- [A finished query's broadcast failed a later one](bug-spark-garbage-broadcast-failed-a-query.md)
+- [A fleet that starts in a stall recovers late (open)](bug-fleet-recovers-late-from-a-stall.md)
+- [A flipped bit in a holder word hid a running member](bug-flipped-holder-word-hid-a-member.md)
+- [A flipped bit in a seat's counters passed for a restore](bug-flipped-counter-passed-for-a-restore.md)
+- [A flipped bit in a share's word ended a group](bug-flipped-share-word-ended-a-group.md)
+- [A flipped bit in the extent shortened a list](bug-flipped-extent-shortened-a-list.md)
+- [A flipped bit in the settings word hid a server's free pages](bug-flipped-settings-word-hid-free-pages.md)
+- [A format of blank servers needed the pool's settings again](bug-format-needed-the-settings-again.md)
+- [A group that its job had left never expired after `upgrade --lost`](bug-joined-group-awaited-a-lost-server.md)
+- [A guard paused its client too early](bug-guard-paused-its-client-too-early.md)
+- [A half-freed pair left the list and came back](bug-half-freed-pair-returned-to-the-list.md)
+- [A killed driver's files stay on the overflow path](bug-spark-killed-drivers-files-stay.md)
+- [A nearly full map stopped every repair](bug-full-map-stopped-every-repair.md)
+- [A new key made each client dial every server](bug-new-key-dialled-every-server.md)
+- [A new leader evicted nobody beside a silent server](bug-new-leader-evicted-nobody.md)
+- [A node stopped although it could not write its region back](bug-node-stopped-without-its-region.md)
+- [A node's short lives added up against a distant client](bug-short-lives-added-up.md)
+- [A parcel with a lost leaf gave `Busy` without a leader](bug-lost-leaf-needed-a-leader.md)
+- [A paused client can trust a retired key (open)](bug-paused-client-trusts-a-retired-key.md)
+- [A rebuild forgets the name of a group that has no label](bug-rebuild-forgets-groups-without-labels.md)
+- [A rebuild forgot a longer keep time](bug-rebuild-forgot-a-longer-keep-time.md)
+- [A rebuild revived an ended group, and then ended it under its next job](bug-rebuild-revived-an-ended-group.md)
+- [A removed server's parcels gave `Busy` beside any silent server](bug-unrelated-outage-hid-a-loss.md)
+- [A repair freed the pages of intact parcels](bug-repair-freed-intact-parcels.md)
+- [A repeated Python `write` appended its bytes twice](bug-python-repeated-write.md)
+- [A running client did not follow its pool file](bug-client-did-not-follow-its-file.md)
+- [A scratch directory started under a timeout that could cost every file](bug-scratch-started-under-a-fuse-timeout.md)
+- [A server that was converted late got the default lease](bug-late-upgrade-got-the-default-lease.md)
+- [A server's loss cancelled a Dask job whose persisted step was still running](bug-dask-dropped-the-input-of-a-pending-step.md)
+- [A sick server stranded room for pairs](bug-sick-server-stranded-room-for-pairs.md)
+- [A silent overflow path hung Spark's queries](bug-spark-silent-overflow.md)
+- [A team was refused when the wardens returned](bug-team-was-refused-when-the-wardens-returned.md)
+- [A transparent proxy's end passed for its client's](bug-proxy-passed-for-its-client.md)
+- [A trial pool's region ended a real lease](bug-trial-pool-ended-a-lease.md)
+- [A warden refused to start at its machine's secondary address](bug-warden-refused-a-secondary-address.md)
+- [A warden's metrics used up its files](bug-metrics-used-up-a-wardens-files.md)
+- [A wide Spark task's index filled its heap](bug-spark-index-filled-the-heap.md)
+- [An older pool file failed after a number had gone to another machine](bug-older-file-after-a-renumbering.md)
+- [An original undid seals and frees on its copy](bug-original-undid-work-on-an-assumed-copy.md)
+- [Any team's client can close another team's group](bug-other-team-closes-a-group.md)
+- [Beside a drain, no repair or other drain counted as ended](bug-drain-kept-a-repair-open.md)
+- [Beside dead waiters, the only asker got a trickle](bug-fed-client-never-skipped-dead-waiters.md)
+- [Copies stayed uncounted after a warden's move](bug-copies-stayed-uncounted.md)
+- [Dask's kept inputs met later scatters of the same names, in three more ways](bug-dask-kept-inputs-met-later-scatters.md)
+- [Empty shares stopped a repair](bug-empty-shares-stopped-a-repair.md)
+- [Every job could change an upgraded pool, and a leaked operator's key stayed valid](bug-every-job-could-change-the-pool.md)
+- [Four deaths of executors with caches aborted a stage](bug-spark-deaths-used-up-a-stages-attempts.md)
+- [Groups expired after an upgrade that was interrupted at its very end](bug-groups-expired-before-an-upgrades-report.md)
+- [Guards that could fail by chance](bug-guards-that-could-fail-by-chance.md)
+- [Lists needed an index that reads could do without](bug-list-needed-the-latest-index.md)
+- [Long lists and frees never ended during a drain](bug-long-calls-never-ended-in-a-drain.md)
+- [No command compared the wardens' keys with its own](bug-wardens-keys-were-never-compared.md)
+- [One lost probe hid a paused client's end](bug-lost-probe-hid-an-end.md)
+- [Puts failed at a server that the leader lacked](bug-puts-failed-at-a-server-that-the-leader-lacked.md)
+- [Python reported a loss for a seal that may have succeeded](bug-python-seal-reported-a-loss.md)
+- [Servers from number 255 on admitted nobody behind NAT](bug-high-numbers-behind-nat.md)
+- [Spark refused a union for the results of its other branch](bug-spark-refused-an-unrelated-union.md)
+- [Spark released an executor that had a shuffle's only files](bug-spark-released-an-executor-with-files.md)
+- [Spark's driver kept a record of every reduce task](bug-spark-driver-kept-every-reader.md)
+- [Teammates each took the room without a leader](bug-teammates-each-took-the-room-without-a-leader.md)
+- [The overflow shared Hadoop's cached client with the job](bug-spark-overflow-client.md)
+- [Wardens that were removed while they were only cut off went on deciding](bug-removed-wardens-went-on-deciding.md)
+- [Wardens whose pool file hung never watched a new server](bug-hung-pool-file-blinded-the-wardens.md)
+- [`doctor` advised a format that the wardens were about to do](bug-doctor-advised-a-needless-format.md)
+- [`doctor` and `server add` waited for a silent server again and again](bug-doctor-waited-for-a-silent-server.md)
+- [`group end` advised a repeat that ended the next job's group](bug-group-end-advised-a-repeat.md)
+- [`warden add` succeeded although every warden had refused it](bug-refused-warden-add-succeeded.md)
+- [`warden remove` failed when it was repeated](bug-repeated-warden-remove-failed.md)
 - [A plain P2P shuffle kept an input's first rows](bug-dask-p2p-kept-an-inputs-first-rows.md)
 - [Spark missed some results that had a lost cache's rows](bug-spark-gave-up-sound-outputs.md)
 - [A JVM's second Spark context read a file with the first one's index](bug-spark-second-context-read-a-stale-index.md)
