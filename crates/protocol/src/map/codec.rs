@@ -2,7 +2,7 @@
 //!
 //! The first section has the limits, the second the evictions, the third the forwardings, and each further one 32 servers. A
 //! reader fetches only the sections whose digests are new to it, so a change costs it about as much
-//! in a large pool as in a small one. A [packed](super::packed) copy has an empty section before those of its servers.
+//! in a large pool as in a small one. A *packed* copy has an empty section before those of its servers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
