@@ -92,6 +92,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 | 750 | [A flipped bit gives no page twice](750-a-flipped-bit-gives-no-page-twice.md) | stands |
 | 890 | [Words with a parity bit](890-words-with-a-parity-bit.md) | stands |
+| 1400 | [Every word of a region has a check, or a reason to need none](1400-every-word-of-a-region.md) | stands |
 
 ## Leases, failure detection and recovery
 
@@ -399,6 +400,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 1144 | [Overflow to a Hadoop path](1144-overflow-to-a-hadoop-path.md) | stands |
 | 1282 | [A Spark job on the wire](1282-a-spark-job-on-the-wire.md) | stands |
 | 1321 | [Spark across machines, with checksums and TLS](1321-spark-across-machines-with-checksums-and-tls.md) | the aims are missed |
+| 1401 | [Dask's kept inputs get private names](1401-kept-inputs-get-private-names.md) | stands |
 
 ## Testing
 

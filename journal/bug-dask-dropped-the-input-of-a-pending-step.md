@@ -6,6 +6,6 @@
 
 **The cause.** The plug-in chose what to keep when a shuffle was submitted, and took only scattered values and persisted results. The first step's result had no future any more, and the second's was not yet in memory. So it kept nothing.
 
-**The fix.** The plug-in now decides when Dask is about to drop a result. It keeps one that an open shuffle comes from and that nothing could compute again, whether or not it ever had a future. See [the new design](kept-inputs-get-private-names.md), which also has the cost.
+**The fix.** The plug-in now decides when Dask is about to drop a result. It keeps one that an open shuffle comes from and that nothing could compute again, whether or not it ever had a future. See [the new design](1401-kept-inputs-get-private-names.md), which also has the cost.
 
 **The tests.** `test_the_input_of_a_pending_step_stays_for_a_restart`, and the case `dask_loses_a_job_whose_persisted_input_was_pending`. Both failed before.

@@ -10,7 +10,7 @@
 | `dask_restart_takes_rows_of_an_arriving_scatter` | After a server's loss, 3,000 of a job's 12,000 rows were the next batch's. | A worker without the old value stored the new one unseen, and gave it to the restart. |
 | `dask_memory_manager_drops_a_new_scatter` | With no fault, a job was cancelled or hung. | Until a scatter ended, the scheduler took old and new values for copies of one, and dropped the new ones as spare. |
 
-**The fix.** All three need an old value that lives on under the program's name. It now [gets a private name](kept-inputs-get-private-names.md) at the moment when Dask would free it. That entry has the cost.
+**The fix.** All three need an old value that lives on under the program's name. It now [gets a private name](1401-kept-inputs-get-private-names.md) at the moment when Dask would free it. That entry has the cost.
 
 **The tests.** The three cases failed before and hold now. The first was a race, so its guard delays the worker's orders to free a value. `test_a_slow_scatter_and_an_earlier_shuffle_keep_their_own_values` and `test_two_batches_with_the_same_names_both_survive_a_loss` check the same in one process.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The highest bit of the extent's count of changes is now its parity. While the word is garbled, every extension counts as used. The reader's usual CAS then lowers `used` to what it has found, which mends the word. A flip in `open` is harmless, since lowering that is the first step of a close anyway.
 
-This needs no new level. A release of level 13 reads that bit as a part of the count, and every value is valid for it. [The decision](every-word-of-a-region.md) has the other options.
+This needs no new level. A release of level 13 reads that bit as a part of the count, and every value is valid for it. [The decision](1400-every-word-of-a-region.md) has the other options.
 
 **Cost.** None in a pool of this release. Half of the extents that an older process writes look garbled. The next reader then reads all extensions' words once, which are 1 MB for each 4 GiB of the server.
 
