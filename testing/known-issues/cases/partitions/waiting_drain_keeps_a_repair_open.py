@@ -46,7 +46,7 @@ def trial() -> tuple[bool, str]:
     job(f"refs = [g.put(b'%d' % at * 999, copies=2) for at in range({COUNT})]")
     pool.until(lambda: is_counted(pool), 40, "the first count")
     if not CONTROL:
-        pool.must("server", "drain", 1)
+        pool.must("server", "drain", 1, "--force")
     lose(pool, 0)
     end = now() + 65
     time.sleep(3)
