@@ -12,6 +12,8 @@
 | Return, and raise the exception a moment later. | It would then strike outside the program's `try`. |
 | Keep `written` true, and refuse only the repeat. | A wrapper that counts its own offsets, as a Parquet writer does, would go on and write a wrong footer. |
 
+An independent test then interrupted a write of a ctypes array with two dimensions. `hashlib` refuses that buffer, so a `BufferError` replaced the signal's exception, and the file took no repeat. Such a buffer is now copied for its digest. A `memoryview` would not do for all buffers, since NumPy gives none of an array of dates.
+
 **Cost.** A write that is not interrupted reads one more attribute. An interrupted one hashes its bytes, and so does its repeat. A program that goes on with other bytes after such an interruption now gets an error. If a second signal prevents the digest, the repeat is refused too. A stream's readers can see the bytes before the repeat.
 
-**Tests.** The case `repeated_write_appends_twice`, and the three tests in `test_waits.py` that call `interrupt_at_the_end`. Two tests that demanded a `written` of the whole length were replaced by those.
+**Tests.** The case `repeated_write_appends_twice`, and the four tests in `test_waits.py` that call `interrupt_at_the_end`. Two tests that demanded a `written` of the whole length were replaced by those.

@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import ctypes
 import functools
 import operator
 import os
@@ -242,6 +243,15 @@ def test_a_write_that_ends_with_ctrl_c_can_be_repeated(job: SimpleNamespace) -> 
         assert file.write(bytearray(DATA)) == file.tell() == len(DATA)
         file.write(DATA)
     assert stream.reader().read() == job.client.read_parcel(writer.seal()) == DATA * 2
+
+
+def test_an_interrupted_write_of_a_matrix_can_be_repeated(job: SimpleNamespace) -> None:
+    writer, matrix = job.group.writer(), (ctypes.c_ubyte * 2 * 2).from_buffer_copy(b"rows")
+    interrupt_at_the_end(writer, matrix, SignalAtTheEnd)
+    with pytest.raises(keelring.InvalidError, match="repeat that write"):
+        writer.write(type(matrix)())
+    assert writer.write(matrix) == 4
+    assert job.client.read_parcel(writer.seal()) == b"rows"
 
 
 def test_only_the_repeat_may_follow_a_write_that_ends_with_ctrl_c(job: SimpleNamespace) -> None:

@@ -26,6 +26,14 @@ _UNREPEATED = (
 )
 
 
+def _digest_of(data: _Buffer) -> bytes:
+    try:
+        return hashlib.sha256(data).digest()  # type: ignore[arg-type]
+    except BufferError:
+        # A ctypes array tells of its dimensions unasked. `join` takes any buffer that a write does.
+        return hashlib.sha256(b"".join([data])).digest()  # type: ignore[list-item]
+
+
 class _Writer(io.BufferedIOBase):
     """A file that can only be appended to.
 
@@ -49,7 +57,7 @@ class _Writer(io.BufferedIOBase):
         try:
             if not self._ahead:
                 return self._appender.write(data, moved)
-            if hashlib.sha256(data).digest() != self._digest:  # type: ignore[arg-type]
+            if _digest_of(data) != self._digest:
                 raise InvalidError(_UNREPEATED)
             self._appender.tell()  # This raises if the file has been closed.
             count, self._ahead = self._ahead, 0
@@ -59,7 +67,7 @@ class _Writer(io.BufferedIOBase):
             if moved[0]:
                 # If a second signal leaves the digest empty, no write passes for the repeat.
                 self._ahead, self._digest = moved[0], b""
-                self._digest = hashlib.sha256(data).digest()  # type: ignore[arg-type]
+                self._digest = _digest_of(data)
             raise
 
     def writelines(self, lines: Iterable[_Buffer], /) -> None:
