@@ -2,7 +2,7 @@ package org.apache.spark.shuffle.keelring
 
 import java.net.URI
 import java.util.concurrent.{Callable, ExecutionException, TimeoutException}
-import java.util.concurrent.TimeUnit.{MILLISECONDS, NANOSECONDS}
+import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.annotation.tailrec
@@ -15,8 +15,8 @@ import org.apache.spark.TaskContext
 import org.apache.spark.util.{ThreadUtils, Utils}
 
 /**
- * The [[Overflow]]'s one client of its store. Hadoop's cache is the job's, and would hand the job this client
- * whatever the job's settings, so the client is not in it. See journal/bug-spark-overflow-client.md.
+ * The [[Overflow]]'s one client of its store. It is not in Hadoop's cache, where the job would get it whatever
+ * its own settings, and close it with `FileSystem.closeAll`. See journal/bug-spark-overflow-client.md.
  *
  * @param settings gives the job's settings for Hadoop, as they are now
  */
@@ -38,18 +38,20 @@ private class StoreClient(uri: URI, settings: () => Map[String, String]) {
    * @param work has `timeoutMs`, and as much more for each call of its second argument
    */
   def use[T](timeoutMs: Long, loader: ClassLoader = this.loader)(work: (FileSystem, () => Unit) => T): T = {
-    val (began, steps) = (System.nanoTime, new AtomicLong(1))
+    val steps = new AtomicLong(1)
     val running = StoreClient.threads.submit(new Callable[T] {
       override def call(): T = Utils.withContextClassLoader(loader)(work(files(loader), () => steps.incrementAndGet()))
     })
+    // Short waits are added up, and no clock is read. So a pause of this process counts as one such wait at most.
     @tailrec
-    def await(): T = {
-      val leftMs = steps.get * timeoutMs - NANOSECONDS.toMillis(System.nanoTime - began)
+    def await(waitedMs: Long): T = {
+      val leftMs = steps.get * timeoutMs - waitedMs
       if (leftMs <= 0 && !running.isDone) throw new TimeoutException(s"the store has not answered in $timeoutMs ms")
-      val outcome = try Some(running.get(leftMs, MILLISECONDS)) catch { case _: TimeoutException => None }
-      if (outcome.isEmpty) await() else outcome.get
+      val waitMs = leftMs.min(StoreClient.WaitMs)
+      val outcome = try Some(running.get(waitMs, MILLISECONDS)) catch { case _: TimeoutException => None }
+      if (outcome.isEmpty) await(waitedMs + waitMs) else outcome.get
     }
-    try await()
+    try await(0)
     catch {
       case error: ExecutionException => hasFailed = true; throw error.getCause
       case error: TimeoutException => hasFailed = true; throw error
@@ -76,7 +78,9 @@ private class StoreClient(uri: URI, settings: () => Map[String, String]) {
         val hadoop = new Configuration
         hadoop.setClassLoader(loader)
         for ((key, value) <- now) hadoop.set(key, value)
-        made = Some(now -> FileSystem.newInstance(uri, hadoop))
+        // `FileSystem.newInstance` would put the client into the cache too, under a key of its own.
+        hadoop.setBoolean(s"fs.${uri.getScheme}.impl.disable.cache", true)
+        made = Some(now -> FileSystem.get(uri, hadoop))
       }
     }
     made.get._2
@@ -89,5 +93,6 @@ private class StoreClient(uri: URI, settings: () => Map[String, String]) {
 }
 
 private object StoreClient {
+  private val WaitMs = 100L
   private val threads = ThreadUtils.newDaemonCachedThreadPool("keelring-store")
 }
