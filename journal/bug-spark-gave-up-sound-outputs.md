@@ -40,9 +40,9 @@ We had foreseen the first two by reading, and had wrongly taken them for a fair 
 
 ## What is left
 
-Narrower steps have since cured [the four deaths](bug-spark-deaths-used-up-a-stages-attempts.md), [the finished broadcast](bug-spark-garbage-broadcast-failed-a-query.md), and [a union](bug-spark-refused-an-unrelated-union.md) that the last row's fix had refused. None of them keeps an output.
+A narrower step, which keeps no output, has since cured [the four deaths](bug-spark-deaths-used-up-a-stages-attempts.md). Two more gave wrong rows and were undone. So [the finished broadcast](bug-spark-garbage-broadcast-failed-a-query.md) is open, and so is [a union](bug-spark-refused-an-unrelated-union.md) that the last row's fix refuses.
 
-The second cache with the time of loading is still open, and commit 80dc559a finishes that job. Its outputs may stay only if the lost block is proved to come back the same. These proofs were weighed on paper.
+The second cache with the time of loading is open too, and commit 80dc559a finishes that job. Its outputs may stay only if the lost block is proved to come back the same. These proofs were weighed on paper.
 
 | Proof | Why it lost |
 |---|---|
@@ -54,6 +54,6 @@ The second cache with the time of loading is still open, and commit 80dc559a fin
 
 ## Tests
 
-Each row of both tables has a case in `testing/known-issues/cases/spark`, and so has the union. The open one is an expected failure.
+Each row of both tables has a case in `testing/known-issues/cases/spark`, and so has the union. The open ones are expected failures.
 `scripts/spark check lost_caches` also has both kinds of broadcast, and demands a refusal.
 On the earlier jar each of those gave 0 of 8,000 rows. Their first version passed there, because tables with the same plan shared one cache.

@@ -2,8 +2,9 @@ package org.apache.spark.shuffle.keelring
 
 import scala.collection.mutable
 
-import org.apache.spark.{MapOutputTrackerMaster, ShuffleDependency}
+import org.apache.spark.{MapOutputTrackerMaster, NarrowDependency, ShuffleDependency}
 import org.apache.spark.internal.Logging
+import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler._
 import org.apache.spark.storage.{BlockId, RDDBlockId}
 
@@ -22,6 +23,7 @@ private class LostCaches(
     tracker: MapOutputTrackerMaster,
     tasks: KeelringTasks,
     outdated: OutdatedOutputs,
+    attempts: StageAttempts,
     hasLost: (Int, Int, Long) => Unit) extends SparkListener with Logging {
   import LostCaches._
 
@@ -62,7 +64,7 @@ private class LostCaches(
       val next = tasks.nextId
       val (due, sources) = mapsToRepeat(tracker.shuffleStatuses.keys.flatMap(Dependencies.of).toList, lost)
       for ((shuffle, rdd) <- sources) hasLost(shuffle, rdd, next)
-      if (due.nonEmpty) tasks.betweenEvents(tasks.renewAttemptsAfterProgress())
+      if (due.nonEmpty) attempts.renew()
       for ((shuffle, maps) <- due) outdated.add(shuffle, maps, next)
       if (due.nonEmpty) {
         logInfo(s"Executor $executor had cached blocks, so shuffles ${due.keys.toList.sorted.mkString(", ")} give up outputs")
@@ -84,7 +86,7 @@ private object LostCaches {
     val (shuffles, seen) = (mutable.Queue[ShuffleDependency[_, _, _]](last: _*), mutable.Set.empty[Int] ++ last.map(_.shuffleId))
     while (shuffles.nonEmpty) {
       val shuffle = shuffles.dequeue()
-      for (map <- shuffle.rdd.partitions.indices; (rdd, partition) <- Lineage.partitionsBehind(shuffle.rdd, map)) {
+      for (map <- shuffle.rdd.partitions.indices; (rdd, partition) <- partitionsBehind(shuffle.rdd, map)) {
         // A checkpoint is never computed again.
         if (lost(RDDBlockId(rdd.id, partition)) && !rdd.isCheckpointed) {
           due(shuffle.shuffleId) += map
@@ -104,5 +106,18 @@ private object LostCaches {
       due(shuffle) += map
     }
     (due.toMap, direct)
+  }
+
+  /** The partitions that one task may compute or read from the cache, its own included. */
+  private def partitionsBehind(rdd: RDD[_], partition: Int): collection.Set[(RDD[_], Int)] = {
+    val found = mutable.Set.empty[(RDD[_], Int)]
+    var next = List[(RDD[_], Int)](rdd -> partition)
+    while (next.nonEmpty) next = next.filter(found.add).flatMap { case (child, at) =>
+      child.dependencies.flatMap {
+        case narrow: NarrowDependency[_] => narrow.getParents(at).map(parent => (narrow.rdd, parent): (RDD[_], Int))
+        case _ => Nil
+      }
+    }
+    found
   }
 }

@@ -127,10 +127,11 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     for (record <- sources.map(recordOf); each <- record :: record.earlier.filter(_.caches.nonEmpty)) each.madeFromCache += target.map(recordOf)
   })
   private val outdated = new OutdatedOutputs(tracker, tasks, shuffle => synchronized(recordOf(shuffle).changedAt = tracker.getEpoch))
-  private val lostCaches = new LostCaches(tracker, tasks, outdated, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
-  private val broadcasts = new Broadcasts
-  private val cacheResults = new CacheResults(broadcasts)
-  Seq(cacheReaders, cacheResults, outdated, lostCaches).foreach(tasks.listen)
+  private val attempts = new StageAttempts(tasks)
+  private val lostCaches =
+    new LostCaches(tracker, tasks, outdated, attempts, (shuffle, rdd, next) => synchronized(recordOf(shuffle).lostInputs += rdd -> next))
+  private val cacheResults = new CacheResults
+  Seq(cacheReaders, cacheResults, outdated, attempts, lostCaches).foreach(tasks.listen)
 
   private def standIn(record: Record): Record = if (record.isEmptied) emptied else record
 
@@ -180,7 +181,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     for (cache <- old.caches & cacheReaders.cachesOf(watch); blocks = tasks.areCached(cache)) {
       if (blocks.contains(true)) { if (blocks.contains(false)) throw Reruns.refusal }
       // No block is left, but this stage's finished tasks may have read some.
-      else if (mayHaveResultOf(old, watch.stage)) throw Reruns.refusal
+      else if (cacheResults.hasBegun(watch.stage)) throw Reruns.refusal
       else old.caches -= cache
     }
     watch.shuffle.map(recordOf) match {
@@ -193,12 +194,6 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
           old.claims = old.claims.filterNot { case (reader, _) => isIn(reader) }
         }
     }
-  }
-
-  /** A stage's finished tasks are clear only if their lineage, such as a union's other branch, lacks the shuffle. */
-  private def mayHaveResultOf(old: Record, stage: Int): Boolean = {
-    val done = cacheResults.partitionsOf(stage)
-    done.nonEmpty && (old.caches.exists(cacheResults.hasOther(stage, _)) || !tasks.rddOf(stage).exists(Lineage.avoid(_, done, old.shuffle)))
   }
 
   def drop(shuffle: Int): Unit = if (Dependencies.of(shuffle).isEmpty) synchronized(forget(shuffle)) else {
@@ -273,9 +268,7 @@ private class Reruns(tracker: MapOutputTrackerMaster, tasks: KeelringTasks) {
     // If a plan has left a shuffle out, nobody would check that shuffle's new rows against the plan.
     def isBeyondRecall(shuffle: Record) = shuffle.isDropped || shuffle.isPlanned && !shuffle.wasRead
     if (hasResult || later.exists(isBeyondRecall) || record.isPlanned && !record.plan.hasRoomFor(run)) Verdict.Refused
-    else if (record.lostInputs.exists { case (rdd, floor) => cacheResults.hasFinishedBroadcast(rdd, floor) }) {
-      if (broadcasts.mayYetGo()) Verdict.AskAgain else Verdict.Refused
-    } else if (busy.nonEmpty || busyOnCaches.nonEmpty) {
+    else if (busy.nonEmpty || busyOnCaches.nonEmpty) {
       (busy.flatMap(_.running) ++ busyOnCaches.flatMap(tasks.watch)).foreach(_.killIfOutdated())
       Verdict.AskAgain
     } else if (all.exists(it => tasks.cachesOf(it.shuffle).exists(tasks.areCached(_).contains(true)))) Verdict.Refused

@@ -229,12 +229,10 @@ def cleanups() -> None:
         assert sorted(found) == ALL, f"{len(set(found))} ids in {len(found)} rows"
         say("a later shuffle that needs the new run is made again as a whole")
 
-        for branch in "apart", "cache", "shuffle", "checkpoint":
+        for branch in "cache", "shuffle", "checkpoint":
             rows = placements(app)["random pairs"]
             empty, other = rows.map(int).cache(), rows.keyBy(int)
-            if branch == "apart":
-                other = app.sc.parallelize(ALL, 2).keyBy(int)
-            elif branch == "shuffle":
+            if branch == "shuffle":
                 other = reshuffled(other)
             else:
                 # PySpark skips an RDD that has a local checkpoint, unless it is cached too.
@@ -245,11 +243,8 @@ def cleanups() -> None:
             empty.unpersist(blocking=True).cache()
             rows.cleanShuffleDependencies(blocking=True)
             both = other.values().union(empty)
-            if branch == "apart":
-                assert sorted(both.collect()) == sorted(2 * ALL)
-            else:
-                expect_refusal(f"a union has the earlier run's rows from a {branch}", both)
-        say("a union fills an empty cache only if its other branch has nothing of the earlier run")
+            expect_refusal(f"a union has the earlier run's rows from a {branch}", both)
+        say("a union whose other branch has the earlier run's rows fills no empty cache")
 
 
 SCENARIOS = [lost_caches, cache_readers, cleanups]

@@ -1,7 +1,13 @@
-"""Promise (integrations/spark/README.md): a finished query's broadcast fails no job once it is garbage.
+"""One executor's death fails a query because an earlier, finished query once broadcast the same cached table.
 
-Trigger: a cached table has a random column. A first query broadcasts it, and ends. A second one shuffles the table,
-and the executor is killed before it has any result. See journal/bug-spark-garbage-broadcast-failed-a-query.md.
+Promise (integrations/spark/README.md): the job fails if "a broadcast or a result of a running job or query has the
+earlier" rows.
+
+Symptom: a cached table has a random column. A first query broadcasts it, ends, and is collected as garbage. A second
+one shuffles the table, and the executor is killed before it has any result. It fails. Plain Spark finishes it.
+
+Cause: `CacheResults.broadcasts` keeps an entry until the table is unpersisted, and asks neither whether the broadcast
+lives, nor whether the repeated task uses it.
 
 --control leaves the first query's broadcast out. --plain has no plug-in.
 """

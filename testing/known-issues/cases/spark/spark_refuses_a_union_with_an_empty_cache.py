@@ -1,10 +1,12 @@
-"""Promise (integrations/spark/README.md): after an early clean-up "the shuffle runs afresh", and a job fails only if it
-would add the rows to a cache or a result that has a part of the earlier rows.
+"""With no fault, a union is refused after an early clean-up, although no cache or result of it has earlier rows.
 
-Trigger: a union fills an empty cache of the shuffle, after its other branch has made results of other rows.
-See journal/bug-spark-refused-an-unrelated-union.md.
+Promise (the guide): after an early clean-up "the shuffle runs afresh", and a job fails only if it would add the rows
+to a cache or a result that has a part of the earlier rows.
 
---control leaves the clean-up out. --plain has no plug-in.
+Cause: `keepApart` asks `hasBegun(stage)`, which is true once any task has ended, also one of the union's other
+branch.
+
+--control leaves the trigger out. --plain has no plug-in.
 """
 
 import sys
