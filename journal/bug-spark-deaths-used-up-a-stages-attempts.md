@@ -10,4 +10,4 @@ The first version counted the stage's outputs, and another independent test stil
 
 **Cost.** The driver keeps a bit for each partition of a running job's stages. A stage that fails for another reason as well may be tried more often. Four deaths with no progress between them still abort it.
 
-**Tests.** The cases `spark_aborts_after_four_executors_with_caches` and `spark_aborts_a_map_stage_after_deaths_with_caches`. A run by hand killed the executor whenever one task ran, and Spark aborted that stage after four kills.
+**Tests.** The cases `spark_aborts_after_four_executors_with_caches` and `spark_aborts_a_map_stage_after_deaths_with_caches`. The second held in nine runs of nine. On the first version, a run by hand killed the executor whenever one task ran, and Spark aborted that stage after four kills.

@@ -50,7 +50,7 @@ except Exception as error:
 
 
 def run(in_union: bool) -> tuple[bool, str]:
-    """In a union, another branch has made results before the cache is read."""
+    """In a union, another branch has made results before the lost block is made again."""
     program = f"CONTROL, IN_UNION = {CONTROL}, {in_union}{PROGRAM}"
     with Pool(2, "64MiB") as pool:
         pool.start(("--seats", 64, "--lease-s", 30))
