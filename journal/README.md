@@ -477,6 +477,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A job's `FileSystem.closeAll()` closed the overflow's client](bug-spark-job-closed-the-overflows-client.md)
+- [After an early clean-up, a running reader's result mixes two runs](bug-spark-running-reader-mixes-two-runs.md)
+- [An executor's own pause counted as a silent overflow path](bug-spark-pause-counted-as-a-silent-overflow.md)
 - [A caller that asked every 0.6 s waited for 1.2 s](bug-first-debt-waited-for-a-tick.md)
 - [A client lost one lease while it renewed the others](bug-renewing-client-lost-a-lease.md)
 - [A client that lacked only its link to the leader could use no group](bug-client-needed-its-link-to-the-leader.md)

@@ -14,6 +14,8 @@
 
 Reading the code showed two more faults of this kind, and the new scenes have both. A group that was closed just after a flip left its parts to the place's next group. And a flip in an unused bit made every CAS of that word lose, since unpacking dropped the bit.
 
+An independent test of that fix lost the group all the same, if the wardens restarted just after the flip. A new leader fences each free place, and that gave the garbled word a right parity. A fence now keeps a word garbled. The case `flipped_share_ends_a_group_at_a_restart` guards that.
+
 **What is left.** A put that meets the garbled word may fail with `PartlyLost` until the leader has mended it. A flip that sets `is_damaged` cannot be told from another flip in a share that a repair has damaged, so that group stays `PartlyLost`. A rebuild has no log to go by, and believes the word.
 
 **Cost.** The leader reads each server's used places once more in each check. After an upgrade, it rewrites about half of the words once.

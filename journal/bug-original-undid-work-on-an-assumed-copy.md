@@ -10,6 +10,6 @@
 
 Once the leader has confirmed the region, its later restarts hold nothing back.
 
-**Cost.** Between a start with `--assume-current` and the leader's confirmation, puts and frees that need this server wait, and can time out. A client of an older release does not wait.
+**Cost.** Between a start with `--assume-current` and the leader's confirmation, puts and frees that need this server wait, and can time out. A client of an older release does not wait. An independent test found that writers still choose this server, so a third of all puts timed out in a pool of three without wardens. That is open, with the case `puts_wait_for_an_assumed_region_beside_free_servers`. We kept the fix, since the old bug lost parcels.
 
 **Tests.** `a_holder_moves_no_parcel_on_an_assumed_region_until_the_leader_has_confirmed_it`, with a planted bug, and the case `original_returns_after_an_assumed_copy`.

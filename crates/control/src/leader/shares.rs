@@ -225,9 +225,7 @@ impl Leader {
             free.retain(|at| {
                 at.word.state == GroupState::Free && conn.groups_used() > at.number.into()
             });
-            let fence = |at: &Place| {
-                at.change(conn, "share.open", at.word.becoming(at.word.group, GroupState::Free))
-            };
+            let fence = |at: &Place| at.change(conn, "share.open", at.word.fenced());
             conn.cas_all(&Vec::from_iter(free.iter().map(fence))).await?;
         }
         let mut places = read_places(conn).await?;

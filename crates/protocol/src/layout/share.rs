@@ -175,6 +175,11 @@ impl ShareWord {
         self.changed_to(ShareWord { is_shut: true, life: self.life.wrapping_add(1), ..self })
     }
 
+    /// The same word in its next life, so that a late CAS loses.
+    pub fn fenced(self) -> ShareWord {
+        self.changed_to(ShareWord { life: self.life.wrapping_add(1), ..self })
+    }
+
     /// Whether the place has been neither shut nor given up between the two words.
     pub fn is_of_one_life_with(self, other: ShareWord) -> bool {
         (self.life ^ other.life) << 1 == 0
@@ -271,6 +276,7 @@ mod tests {
                 let found = ShareWord::from_word(flipped);
                 assert_eq!(found.word(), flipped);
                 assert!(found.is_garbled_share_of(word.group) && found.damaged().is_garbled());
+                assert!(found.fenced().is_garbled_share_of(word.group));
                 let mended = found.mended(group, |_| true);
                 assert!(mended.is(group, GroupState::Live) && !mended.is_garbled());
             }

@@ -15,15 +15,19 @@ from _pool import CONTROL, Pool, main
 from _region import Region
 
 
-def test() -> tuple[bool, str]:
+def test(restarts_wardens: bool = False) -> tuple[bool, str]:
     pool = Pool(3, size="64MiB", flags=("--seats", 16))
     job = keelring.Client(pool.file, name="job")
     group, other = job.join_group("nightly", keep=3000), job.join_group("other", keep=3000)
     pairs, _ = put(group, 120, 100_000, copies=2), put(other, 10, 100_000, copies=2)
     region = Region(pool.dir / f"region{Counter(it.server for it in pairs.values()).most_common()[-1][0]}")
     share = region.share_of("nightly")
+    if restarts_wardens:
+        pool.stop(*pool.wardens.values())
     if not CONTROL:
         region.flip(share, 62)
+    for warden in pool.warden_at if restarts_wardens else ():
+        pool.start_warden(warden)
     time.sleep(15)
     reads = Counter(read(job, *it) for it in pairs.items())
     with keelring.Client(pool.file, name="later") as later:
@@ -35,4 +39,5 @@ def test() -> tuple[bool, str]:
     return reads["right"] < 120 or isinstance(found, int) and found < 120, seen
 
 
-main(test)
+if __name__ == "__main__":
+    main(test)
