@@ -21,8 +21,6 @@ const SLACK_SHARES: u64 = 32;
 pub(super) struct Grants(BTreeMap<String, Account>);
 
 struct Account {
-    /// Whether this leader has counted the team. The map's count may be from long before it was elected.
-    is_counted: bool,
     counted: u64,
     bound: u64,
     /// Each client's recent grants, oldest first.
@@ -76,8 +74,7 @@ impl Grants {
 
     /// Hears a team's count.
     pub fn note_count(&mut self, pattern: &str, counted: u64, now: Instant) {
-        let account = self.account(pattern, Team::new(0));
-        account.is_counted = true;
+        let Some(account) = self.0.get_mut(pattern) else { return };
         account.recent.retain(|_, grants| {
             grants.retain(|it| now < it.at + MEMORY);
             !grants.is_empty()
@@ -87,23 +84,13 @@ impl Grants {
         (account.counted, account.bound) = (counted, account.bound.clamp(counted, most));
     }
 
-    /// Whether a team's bound rests on an earlier leader's count.
-    pub fn is_inherited(&self, pattern: &str) -> bool {
-        self.0.get(pattern).is_some_and(|it| !it.is_counted && it.counted > 0)
-    }
-
     /// Forgets the other teams.
     pub fn keep(&mut self, is_team: impl Fn(&str) -> bool) {
         self.0.retain(|pattern, _| is_team(pattern));
     }
 
     fn account(&mut self, pattern: &str, team: Team) -> &mut Account {
-        let new = || Account {
-            is_counted: false,
-            counted: team.used,
-            bound: team.used,
-            recent: BTreeMap::new(),
-        };
+        let new = || Account { counted: team.used, bound: team.used, recent: BTreeMap::new() };
         self.0.entry(pattern.into()).or_insert_with(new)
     }
 }

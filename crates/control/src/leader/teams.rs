@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::Serialize;
-
 use super::Leader;
 use super::presence::SCAN_AGE_MAX;
 use super::shares::Post;
@@ -21,15 +19,6 @@ pub(super) struct Count {
     /// Those that held pages, each with the servers on which it has been seen since.
     held: Vec<(ClientInfo, Vec<usize>)>,
     sealed: Vec<(GroupId, u64)>,
-}
-
-/// The reply to a wish.
-#[derive(Serialize)]
-#[serde(untagged)]
-pub(super) enum Answer {
-    Grant(u64),
-    /// It has no bytes, and a client takes it for the silence of a pool without a leader.
-    Withheld,
 }
 
 impl Leader {
@@ -73,16 +62,11 @@ impl Leader {
         }
     }
 
-    /// Answers a client's wish for more of its teams' room. We refuse only by a count of our own. Until we have
-    /// one, a client whose wish does not fit does without us.
-    pub(super) fn grant(&self, wish: &Wish) -> Answer {
+    /// Answers a client's wish for more of its teams' room.
+    pub(super) fn grant(&self, wish: &Wish) -> u64 {
         let map = self.map();
         let teams = Vec::from_iter(map.teams().filter(|(it, _)| Team::has(it, &wish.name)));
-        let mut grants = self.grants.borrow_mut();
-        let ceiling = grants.grant(&teams, wish, self.now());
-        let is_inherited = teams.iter().any(|(it, _)| grants.is_inherited(it))
-            && !planted!("new-leader-refuses-by-an-old-count");
-        if ceiling < wish.least && is_inherited { Answer::Withheld } else { Answer::Grant(ceiling) }
+        self.grants.borrow_mut().grant(&teams, wish, self.now())
     }
 
     /// Puts the counts into the map, if they have changed enough.

@@ -29,8 +29,6 @@ pub(crate) struct BlockingStore<'a> {
     inner: store::Store<&'a Shared>,
     /// Why the call has first turned from a server, which may have had free pages.
     first_refusal: Option<ParcelError>,
-    /// The servers from which it has turned because its group's share could not be opened there.
-    pub unopened: ServerSet,
 }
 
 impl<'a> BlockingStore<'a> {
@@ -38,7 +36,7 @@ impl<'a> BlockingStore<'a> {
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
         let inner = store::Store::new(shared, options, shared.io.deadline())
             .after(first_server.map(ServerId::new));
-        BlockingStore { shared, inner, first_refusal: None, unopened: ServerSet::default() }
+        BlockingStore { shared, inner, first_refusal: None }
     }
 
     /// Says what becomes of the notice of a lost lease.
@@ -106,16 +104,6 @@ impl<'a> BlockingStore<'a> {
 
     pub fn leave_home(&mut self) {
         self.inner.leave_home();
-    }
-
-    /// Has the call use these servers only if the others have no room.
-    pub fn put_last(&mut self, servers: ServerSet) {
-        self.inner.last_resort |= servers;
-    }
-
-    /// Whether the pool has more servers than so many copies need.
-    pub fn has_a_choice(&self, copies: u8) -> bool {
-        self.shared.cache.sites().lending().nth(copies.into()).is_some()
     }
 
     /// Says whether a put that was refused in this way should begin again on other servers.

@@ -7,7 +7,6 @@ mod heap;
 mod homes;
 mod interruptions;
 mod limits;
-mod openings;
 mod overload;
 mod parcel_deadlines;
 mod parcel_outages;

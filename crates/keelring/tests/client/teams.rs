@@ -89,21 +89,3 @@ fn a_grab_beyond_the_limit_keeps_no_grant_from_a_small_one() {
         page.unwrap();
     });
 }
-
-#[test]
-fn without_a_leader_teammates_do_not_each_take_the_room() {
-    let fixture = Fixture::new(1, small(32_768));
-    let warden = Warden::start(&fixture.pool);
-    await_adoption(&fixture.pool);
-    admin::set_team_limit(&fixture.pool, "red-*", Some(LIMIT as u64)).unwrap();
-    let team = [(); 4].map(|()| red(&fixture));
-    drop(warden);
-
-    let mut held = Vec::new();
-    team[0].0.grab_exact(LIMIT * 5 / 8, TIMEOUT, &mut held).unwrap();
-    for (client, _) in &team[1..] {
-        _ = client.grab_exact(LIMIT * 5 / 8, Duration::from_secs(1), &mut held);
-    }
-    assert!(held.len() <= LIMIT, "{} pages under a limit of {LIMIT}", held.len());
-    team[1].0.grab_exact(LIMIT / 64, TIMEOUT, &mut held).unwrap();
-}

@@ -1,7 +1,9 @@
 """Promise: only a team that has reached its limit gets `OverLimit` (docs/operations.md).
 
-Trigger: a team fills its limit, and frees its parcels while the warden is away. It grabs as soon as the warden is back.
-See journal/bug-team-was-refused-when-the-wardens-returned.md.
+Symptom: a team fills its limit, and frees its parcels while the warden is away. When the warden is back, the team's
+grabs are refused for a moment, although it holds almost nothing.
+
+Cause: the leader goes by the team's use from before its outage.
 
 With --control the team frees its parcels before the outage.
 """

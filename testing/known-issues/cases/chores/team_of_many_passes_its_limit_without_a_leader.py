@@ -1,7 +1,7 @@
 """Promise: a limit with `--together` bounds the sum of a team's pages (docs/operations.md).
 
-Trigger: the warden is down, and each of a team's eight clients grabs all that it can.
-See journal/bug-teammates-each-took-the-room-without-a-leader.md.
+Symptom: the warden is down. Each of a team's eight clients goes by the last count that it has seen, and so takes all
+the room that was left. Together they hold several times the limit.
 
 With --control the warden runs.
 """

@@ -1,16 +1,17 @@
-"""An ended group's pages stay, although two of three wardens and all clients reach every server.
+"""Puts fail, and an ended group's pages stay, although two of three wardens and all clients reach every server.
 
-Promise: a group's pages are back within 5 s of its end (promise 6). The promises assume only that one of the wardens
-reaches the server.
+Promise: a group's first seal on a server needs most wardens and half of the servers (docs/parcels.md). New data does
+not wait for a silent server, and goes to another. A group's pages are back within 5 s of its end (promise 6). The
+promises assume only that one of the wardens reaches the server.
 
-Symptom: each warden lacks the link to a different server. For as long as that lasts, a close fails with `Unreachable`,
-and the group's pages on the leader's missing server stay in use.
+Symptom: each warden lacks the link to a different server. For as long as that lasts, a new group's puts that choose
+the leader's missing server wait for their whole deadline, and then fail, although the three other servers have room.
+A close fails with `Unreachable`, and the group's pages on that server stay in use.
 
-Cause: only the leader ends shares (crates/control/src/leader/shares.rs, `collect`), and it hands over only to a warden
-that reaches *more* servers.
-
-A new group's puts must turn to other servers (journal/bug-puts-failed-at-a-server-that-the-leader-lacked.md). `--all`
-judges only those, with one server cut off from all wardens.
+Cause: only the leader opens and ends shares (crates/control/src/leader/groups.rs, `enter`, and leader/shares.rs,
+`collect`), and it hands over only to a warden that reaches *more* servers. A put that gets `Entered::Waits` repeats
+that request until its deadline (crates/protocol/src/client/parcels/groups/entering.rs, `enter`), and turns to no other
+server. So the puts fail in the same way when one server is cut off from all wardens, which `--all` shows.
 
 `--control` cuts only the leader from one server, so that it can hand over.
 """

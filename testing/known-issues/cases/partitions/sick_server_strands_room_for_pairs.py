@@ -1,7 +1,9 @@
 """Promise: a put is refused only if the pool has no room for it (docs/parcels.md).
 
-Trigger: one server of three loses 5% of its packets, and a client puts pairs until it is refused.
-See journal/bug-sick-server-stranded-room-for-pairs.md.
+Symptom: one server of three loses 5% of its packets. A client puts pairs until it is refused, and much of that
+server is then still free.
+
+Cause: the pairs fill the two healthy servers first, so the third has no partner left.
 
 With --control no packets are lost.
 """

@@ -1,13 +1,12 @@
 //! A membership of a group.
 
 mod batch;
-mod openings;
 
 use std::fmt;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keelring_protocol::client::cache::{Handle, Refusal};
@@ -85,7 +84,6 @@ struct GroupInner {
     name: String,
     /// The number under which the background thread keeps the [`Member`].
     number: u64,
-    openings: Mutex<openings::Openings>,
 }
 
 /// What becomes of a call whose caller has stopped waiting.
@@ -108,8 +106,7 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
     }
     let (client, number) =
         (ClientRef(client.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
-    let openings = Mutex::default();
-    let group = Group(Arc::new(GroupInner { client, name: name.into(), number, openings }));
+    let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
     let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
     let until = clock::now() + shared.io.deadline();
     let join = || {
@@ -166,15 +163,11 @@ impl Group {
     /// The same as for [`put`](Self::put).
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
-        let mut store = self.advise(BlockingStore::new(self.client().get()?, options, None));
+        let mut store = BlockingStore::new(self.client().get()?, options, None);
         let (earlier, put) = Default::default();
         let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
         loop {
             let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
-            if self.turns_from_unopened(&pages, &mut store) {
-                store.leave_home();
-                continue;
-            }
             let (copies, sums) = (&mut pages[..options.copies.into()], Part::sums(bytes).collect());
             match self.seal_until(key, copies, (bytes.len() as u64, Some(sums)), store.until()) {
                 Err(crate::Error::Busy(crate::Busy::Contention)) => {

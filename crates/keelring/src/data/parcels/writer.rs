@@ -161,9 +161,7 @@ impl ParcelWriter {
                 )?;
                 let full = self.group.find_full_table(&self.pages, store.until());
                 let why = full.map(|server| ParcelError::TableFull { server });
-                if !why.is_some_and(|why| store.turn_from(why, self.options.copies))
-                    && !self.group.turns_from_unopened(&self.pages, &mut store)
-                {
+                if !why.is_some_and(|why| store.turn_from(why, self.options.copies)) {
                     break put;
                 }
             }
@@ -197,8 +195,7 @@ impl ParcelWriter {
     }
 
     fn begin_call<'a>(&self, shared: &'a Shared) -> BlockingStore<'a> {
-        let first_server = self.pages[0].first().map(Page::server);
-        self.group.advise(BlockingStore::new(shared, self.options, first_server))
+        BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server))
     }
 }
 

@@ -42,10 +42,6 @@ const RECOVERY: f64 = 1.25;
 const HUNGER: Duration = Duration::from_millis(20);
 const RELIEF: Duration = Duration::from_secs(1);
 
-/// The servers' levels are old, and so is our verdict by the time that a put reads it. So pairs turn to a sick server
-/// by what the others will have after so many more looks.
-const LOOKS_AHEAD: u64 = 2;
-
 #[derive(Default)]
 pub(super) struct Triage {
     /// The servers that have been found sick, including those that the client has left since.
@@ -54,8 +50,6 @@ pub(super) struct Triage {
     /// Whether the last board that the client read showed less than [`AMPLE`].
     is_pool_short: bool,
     hungry_until: Instant,
-    /// What the healthy servers could spare at the last look, if there was a sick one.
-    healthy_spare: u64,
     /// Until then, losses make no server sick. The verdict outlasts the sessions that have shown it, or it would flap.
     congested_until: Instant,
 }
@@ -166,17 +160,13 @@ impl Triage {
 
     /// Marks the sick servers that pairs must use. All free pages can be paired only while no rack has more of them than
     /// the others together. The client must have a session with each of the `servers` that answer.
-    ///
-    /// Pairs without a sick server are much faster, and would use up a thin margin before our next look. So the mark
-    /// stays until that server has little left, or the others are mostly free again.
     pub fn keep_room_for_pairs(
-        &mut self,
+        &self,
         pool: &KnownPool,
         cache: &Cache<dyn Platform>,
         servers: &[ServerId],
         now: Instant,
     ) {
-        let before = std::mem::take(&mut self.healthy_spare);
         if !self.has_sick() {
             return;
         }
@@ -188,21 +178,12 @@ impl Triage {
             meant.filter_map(level).map(Level::spare_pages).sum()
         };
         let is_of_use = |at| cache.health(at).ailment(now).is_some_and(|it| !it.spoils_pages());
-        let healthy_spare = spare(&|at| !self.sick.contains(at.get()));
-        let ahead = LOOKS_AHEAD * before.saturating_sub(healthy_spare);
-        let ahead = if planted!("pairs-turn-late") { 0 } else { ahead };
-        self.healthy_spare = healthy_spare;
         for server in self.sick.ids() {
             let is_apart = |at| cache.sites().are_apart(server, at);
-            let (own, others) = (spare(&|at| !is_apart(at) && is_of_use(at)), spare(&is_apart));
-            let apart = servers.iter().filter(|&&at| is_apart(at)).filter_map(level);
-            let pages: u64 = apart.map(|it| u64::from(it.pages)).sum();
-            let stays = cache.health(server).is_needed_for_pairs.load(Relaxed)
-                && (level(&server).is_none() || 8 * own > others)
-                && 3 * others < 2 * pages;
+            // The levels are up to a tick old, so pairs turn a little early.
             let is_needed = is_seen_whole
                 && is_of_use(server)
-                && (stays || 9 * own > 8 * others.saturating_sub(ahead))
+                && 9 * spare(&|at| !is_apart(at) && is_of_use(at)) > 8 * spare(&is_apart)
                 && !planted!("pairs-strand-a-sick-servers-pages");
             cache.health(server).is_needed_for_pairs.store(is_needed, Relaxed);
         }

@@ -5,7 +5,7 @@
 //! Grants double while they are used, and lapse after a second. The leader adds them up, and refuses those that would
 //! take the team beyond its limit.
 //!
-//! No grab needs that leader. While none answers, the client makes its own grants, each from a fresh [`Reading`] of its servers.
+//! No grab needs that leader. While none answers, the client has no ceiling, and only the count and its [tally](super::tally) bind it.
 
 use std::cell::Cell;
 
@@ -29,17 +29,6 @@ pub(super) struct Counted {
     pub room: u64,
 }
 
-/// Without a leader, the clients of a team together grant themselves this share of the room ahead of their needs.
-const SPARE_SHARES: u64 = 4;
-
-/// What some servers show of one of a client's teams.
-pub(super) struct Reading {
-    /// The limit, less the team's parcels and the other clients' pages.
-    pub left: u64,
-    /// How many other clients have pages.
-    pub teammates: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Ceiling {
     counted: Cell<Option<Counted>>,
@@ -51,9 +40,8 @@ pub(super) struct Ceiling {
     as_of: Cell<u64>,
     /// When its last grant lapses, and how many pages it had taken when it asked for that.
     grant: Cell<Option<(Instant, u64)>>,
-    /// Whether a request has had no answer, and no leader has been seen since.
-    pub is_unled: Cell<bool>,
-    /// Whether the last request was refused.
+    /// Whether the last request had no answer, and whether it was refused.
+    is_unled: Cell<bool>,
     is_refused: Cell<bool>,
 }
 
@@ -108,7 +96,7 @@ impl Ceiling {
 
     fn impose(&self, refiller: &Refiller) {
         let is_planted = planted!("each-takes-the-room") || planted!("reserves-fill-a-team");
-        let ceiling = Some(self.pages.get()).filter(|_| !is_planted);
+        let ceiling = Some(self.pages.get()).filter(|_| !self.is_unled.get() && !is_planted);
         let counted = self.counted.get();
         let lower = counted.filter(|it| ceiling.is_some_and(|pages| pages < it.limit));
         refiller.limit_watch.headroom.set(lower.map(|it| it.headroom() as usize));
@@ -132,18 +120,13 @@ impl Ceiling {
         let most = counted.limit.min(need + counted.headroom().max(4 * growth));
         let is_due = watch.is_near(allowance, wanted) && most > self.pages.get();
         let [taken, least, most] = [held, need, most].map(|it| it + sealed);
-        is_due.then(|| Wish { client, name: name.into(), taken, least, most })
-    }
-
-    /// Answers a wish in the leader's place. Teammates may be reading too, so it gives little beyond the need.
-    pub fn grant_alone(&self, refiller: &Refiller, wish: &Wish, teams: &[Reading]) -> u64 {
-        self.catch_up(refiller);
-        let offers = teams.iter().map(|team| {
-            let most = team.left.saturating_add(self.sealed.get());
-            let need = if wish.least <= most { wish.least } else { wish.taken };
-            need + most.saturating_sub(need) / (SPARE_SHARES * (team.teammates + 1))
-        });
-        offers.filter(|_| !planted!("unled-client-ignores-its-teammates")).fold(wish.most, u64::min)
+        (is_due || self.is_unled.get()).then(|| Wish {
+            client,
+            name: name.into(),
+            taken,
+            least,
+            most,
+        })
     }
 
     /// When the last grant lapses.
@@ -151,28 +134,38 @@ impl Ceiling {
         self.grant.get().map(|(lapse, _)| lapse)
     }
 
-    /// Drops a grant that has lapsed.
-    pub fn follow_time(&self, refiller: &Refiller, now: Instant) {
+    /// Drops a grant that has lapsed. Says whether the leader may be asked, which without one is only then.
+    pub fn follow_time(&self, refiller: &Refiller, now: Instant) -> bool {
         self.catch_up(refiller);
         if self.lapse().is_some_and(|lapse| now >= lapse) {
             self.grant.take();
             self.reset(refiller);
         }
         self.impose(refiller);
+        !self.is_unled.get() || self.lapse().is_none()
     }
 
-    /// Hears the answer to a wish. Says whether grabs still lack room.
-    pub fn hear(&self, refiller: &Refiller, wish: &Wish, answer: u64, lapse: Instant) -> bool {
+    /// Hears the leader's answer, or that there is none. Says whether grabs still lack room.
+    pub fn hear(
+        &self,
+        refiller: &Refiller,
+        wish: &Wish,
+        answer: Option<u64>,
+        lapse: Instant,
+    ) -> bool {
         self.catch_up(refiller);
-        let pages = answer.saturating_sub(self.sealed.get());
-        if pages > self.pages.get() {
-            self.grant.set(Some((lapse, wish.taken)));
-            self.raise_to(refiller, pages);
-        } else {
+        let is_unled = answer.is_none() && !planted!("growth-needs-a-leader");
+        let (was_unled, grant) = (self.is_unled.replace(is_unled), Some((lapse, wish.taken)));
+        match answer.map(|it| it.saturating_sub(self.sealed.get())) {
+            None => self.grant.set(grant),
+            Some(pages) if pages > self.pages.get() || was_unled => {
+                self.grant.set(grant);
+                self.raise_to(refiller, pages);
+            }
             // Only a grab that lacks pages is a reason to ask again.
-            refiller.limit_watch.low.set(0);
+            Some(_) => refiller.limit_watch.low.set(0),
         }
-        self.is_refused.set(answer < wish.least);
+        self.is_refused.set(answer.is_some_and(|it| it < wish.least));
         self.impose(refiller);
         self.is_refused.get()
     }

@@ -117,21 +117,6 @@ impl Allowance {
         !self.own_counts.borrow().is_empty()
     }
 
-    /// Whether the map has a count that our own has shown to be out of date. A new leader has yet to replace that.
-    pub(super) fn contradicts(&self, map: &Map) -> bool {
-        let is_wrong = |own: &OwnCount| {
-            map.teams().any(|it| it == (&*own.pattern, own.team))
-                && own.team.is_outdated_by(own.used())
-        };
-        self.own_counts.borrow().iter().any(is_wrong) && !planted!("any-leader-vouches-for-a-count")
-    }
-
-    /// Whether the map calls one of our teams so full that an outdated count would refuse ordinary grabs.
-    pub(super) fn is_nearly_full(&self, map: &Map) -> bool {
-        self.teams(map).iter().any(|(_, team)| team.used > 0 && team.room() <= team.limit / 8)
-            && !planted!("idle-client-keeps-a-full-count")
-    }
-
     /// Hears that the counts in the map are current.
     pub(super) fn trust_the_map(&self) {
         self.own_counts.take();

@@ -1,6 +1,5 @@
 //! Counting a team's pages, for a client that cannot wait for the leader's next count, or whose wardens have no leader.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,18 +8,14 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
 use super::Parcels;
-use super::ceiling::Reading;
-use super::remote::Remote;
 use super::sessions::SILENCE_MAX;
 use super::shares::{read_labels, read_places};
 use super::tally::{Holding, pages_of};
 use super::team::LAG;
-use crate::base::timing::{RENEWAL, TICK};
-use crate::client::transfer::Delay;
+use crate::base::timing::TICK;
 use crate::connection::steps;
 use crate::council::within;
 use crate::layout::{ClientInfo, GroupState, LeaseWord};
-use crate::map::Team;
 use crate::{Connection, Fault, ServerSet, planted};
 
 /// On how many servers a client counts at once. It may have to open a session with each.
@@ -48,12 +43,6 @@ async fn read_sealed(conn: &Connection) -> Result<Vec<Holding>, Fault> {
     Ok(labels.filter_map(|(label, at)| Some((label?.owner, at.pages()))).collect())
 }
 
-/// The clients' pages on a server, and the groups'.
-async fn read_both(conn: &Connection) -> Result<(Vec<ClientInfo>, Vec<Holding>), Fault> {
-    let seats = conn.read_lease_words(steps::PRESENCE).await?;
-    Ok((read_holdings(conn, &seats).await?, read_sealed(conn).await?))
-}
-
 impl Parcels {
     /// Keeps the client's [tally](super::tally), from the servers with which it has sessions.
     pub(super) async fn keep_tally(&self) -> Infallible {
@@ -63,8 +52,8 @@ impl Parcels {
         self.team.tally.keep(&self.refiller, &*self.runtime, all).await
     }
 
-    /// Only a leader changes the count in the map. Without one, a client counts for itself if it grows, if its limit holds it
-    /// back, or if its team is nearly full. It goes on until a leader has counted. A client that is in no team sets no timer.
+    /// Only a leader changes the count in the map. Without one, a client that its limit holds back counts for itself, and goes on
+    /// until a leader is back. A client that is in no team sets no timer.
     pub(super) async fn count_without_a_leader(&self) -> Infallible {
         let (team, refusals) = (&self.team, &self.refiller.cache().counters().refused_over_limit);
         loop {
@@ -80,15 +69,9 @@ impl Parcels {
             let is_held_back = spent.is_some()
                 || refusals.get() != before
                 || self.refiller.cache().waits_beyond_limit();
-            let is_in_doubt = is_held_back || team.has_own_counts() || team.ceiling.is_unled.get();
-            if !is_in_doubt && !team.is_nearly_full(&self.sessions.settings()) {
+            if !is_held_back && !team.has_own_counts() {
                 continue;
-            }
-            let has_leader = self.groups.has_leader(self.runtime.now() + LAG).await;
-            team.ceiling.is_unled.set(!has_leader);
-            if has_leader && !is_in_doubt {
-                continue;
-            } else if has_leader && self.is_map_current().await {
+            } else if self.is_map_current().await {
                 team.trust_the_map();
             } else {
                 let (answers, silent) = self.read_all_holdings().await;
@@ -101,56 +84,33 @@ impl Parcels {
         }
     }
 
-    /// Whether we see no more sealed pages than the leader has counted. It may be new, or may not reach our servers.
+    /// Whether there is a leader, and we see no more sealed pages than it has counted. It may not reach our servers.
     async fn is_map_current(&self) -> bool {
-        if self.team.contradicts(&self.sessions.settings()) {
+        if !self.groups.has_leader(self.runtime.now() + LAG).await {
             return false;
         }
-        let sealed = self.read_nearby(TICK, read_sealed).await.concat();
+        let sealed = self.read_nearby(TICK).await;
         self.team.teams(&self.sessions.settings()).iter().all(|(pattern, team)| {
             let pages = pages_of(pattern, &sealed);
             pages <= team.used || !team.is_outdated_by(pages)
         })
     }
 
-    /// Reads each of our teams on the servers that we use.
-    pub(super) async fn read_teams(&self) -> Vec<Reading> {
-        let servers = self.read_nearby(RENEWAL, read_both).await;
-        let teams =
-            self.team.teams(&self.sessions.settings()).into_iter().map(|(pattern, team)| {
-                let (mut left, mut teammates) = (team.limit, BTreeSet::new());
-                for (held, sealed) in &servers {
-                    left = left.saturating_sub(pages_of(&pattern, sealed));
-                    for it in
-                        held.iter().filter(|it| it.id != self.id && Team::has(&pattern, &it.name))
-                    {
-                        left = left.saturating_sub(it.held);
-                        teammates.insert(it.id.0);
-                    }
-                }
-                Reading { left, teammates: teammates.len() as u64 }
-            });
-        teams.collect()
-    }
-
-    /// Reads the servers with which we have sessions, and which answer in time.
-    async fn read_nearby<T>(
-        &self,
-        patience: Duration,
-        read: impl AsyncFn(&Connection) -> Result<T, Fault>,
-    ) -> Vec<T> {
-        let read =
-            async |conn: Rc<Connection>| within(&*self.runtime, patience, read(&conn)).await?.ok();
-        let sessions = self.sessions.known.sessions();
-        let sessions = sessions.filter(|conn| self.sessions.delay(conn.server) != Delay::Silent);
-        join_all(sessions.map(read)).await.into_iter().flatten().collect()
+    /// The groups' pages on the servers with which we have sessions, and which answer in time.
+    async fn read_nearby(&self, patience: Duration) -> Vec<Holding> {
+        let read = async |conn: Rc<Connection>| {
+            within(&*self.runtime, patience, read_sealed(&conn)).await?.ok()
+        };
+        let sealed = join_all(self.sessions.known.sessions().map(read)).await;
+        sealed.into_iter().flatten().flatten().collect()
     }
 
     /// Gives the holdings on each server that answers, and the servers that do not.
     async fn read_all_holdings(&self) -> (Vec<(usize, Vec<Holding>)>, ServerSet) {
         let read = async |conn: &Rc<Connection>| {
-            let (held, sealed) = read_both(conn).await?;
-            Ok(Vec::from_iter(held.into_iter().map(|it| (it.name, it.held)).chain(sealed)))
+            let seats = conn.read_lease_words(steps::PRESENCE).await?;
+            let held = read_holdings(conn, &seats).await?.into_iter().map(|it| (it.name, it.held));
+            Ok(Vec::from_iter(held.chain(read_sealed(conn).await?)))
         };
         let ask = async |at| Some((at, self.sessions.on_server(at, SILENCE_MAX, read).await.ok()?));
         let pool = ServerSet::from_iter(self.sessions.pool());

@@ -139,28 +139,20 @@ impl<H: StoreHost> Store<H> {
         let (cache, now) = (self.host.cache(), self.now());
         let (sites, lenders) = (cache.sites(), ServerSet::from_iter(self.lenders()));
         let given_up = self.given_up();
-        // A repair is in a hurry, and does not plan for later pairs.
-        let is_new_pair = !others.is_empty() && !self.is_repair;
-        let is_needed = |at| is_new_pair && cache.health(at).is_needed_for_pairs.load(Relaxed);
-        // In each short silence of such a server, many pairs would pass it by.
-        let is_awaited = |at| {
-            is_needed(at)
-                && cache.health(at).is_fitful(now)
-                && self.time_left() > 2 * TURN
-                && !planted!("pairs-pass-a-needed-server-by")
-        };
         let cost = |server: ServerId| match cache.is_valid(server, now) {
             _ if self.avoided.contains(server.get()) || self.shuns(server) => None,
             _ if given_up.contains(server.get()) => None,
             _ if !others.ids().all(|other| sites.are_apart(server, other)) => None,
             true if cache.is_suspect(server) => Some(2),
             true => Some(u8::from(!lenders.contains(server.get()))),
-            false => (cache.lease(server).is_none() || is_awaited(server)).then_some(3),
+            false => cache.lease(server).is_none().then_some(3),
         };
         let is_sick = |at| cache.is_sick(at, now) && !planted!("copy-goes-to-a-sick-server");
-        let rank = |at: ServerId| match is_sick(at) {
-            _ if self.last_resort.contains(at.get()) => 3,
-            true if is_needed(at) && cache.is_valid(at, now) || is_awaited(at) => 0,
+        // A repair is in a hurry, and does not plan for later pairs.
+        let is_new_pair = !others.is_empty() && !self.is_repair;
+        let is_needed = |at| is_new_pair && cache.health(at).is_needed_for_pairs.load(Relaxed);
+        let rank = |at| match is_sick(at) {
+            true if is_needed(at) && cache.is_valid(at, now) => 0,
             false => 1,
             true => 2,
         };

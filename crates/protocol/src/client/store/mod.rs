@@ -44,8 +44,6 @@ pub struct Store<H> {
     home: Option<ServerId>,
     /// The servers that this call has found silent or full.
     avoided: ServerSet,
-    /// The servers that this call uses only once the others have had their turns.
-    pub last_resort: ServerSet,
     /// The servers that have had no memory for a write of this call.
     cramped: ServerSet,
     /// Until when the call looks beyond the client's lenders, once none of those has memory and room.
@@ -70,7 +68,6 @@ impl<H: StoreHost> Store<H> {
             turn: options.turn,
             home: None,
             avoided: ServerSet::default(),
-            last_resort: ServerSet::default(),
             cramped: ServerSet::default(),
             afar_until: None,
             is_repair: false,
@@ -427,14 +424,10 @@ impl<H: StoreHost> Store<H> {
             return Some(server);
         } else if self.candidates().next().is_none() {
             // Every server has had its turn, so those that failed get another.
-            (self.avoided, self.last_resort) = Default::default();
+            self.avoided = ServerSet::default();
         }
         let shuns_any = self.host.cache().lenders().any(|server| self.shuns(server));
-        if !self.is_one_server
-            && self.avoided.is_empty()
-            && self.last_resort.is_empty()
-            && !shuns_any
-        {
+        if !self.is_one_server && self.avoided.is_empty() && !shuns_any {
             return None;
         }
         let mut servers: Vec<ServerId> = self.candidates().collect();
@@ -444,10 +437,6 @@ impl<H: StoreHost> Store<H> {
             if servers.is_empty() || planted!("drained-server-speaks-for-the-pool") {
                 servers.extend(self.host.cache().server_numbers());
             }
-        }
-        let is_preferred = |at: &ServerId| !self.last_resort.contains(at.get());
-        if servers.iter().any(is_preferred) {
-            servers.retain(is_preferred);
         }
         let is_well = |&at: &ServerId| !self.host.cache().is_sick(at, self.now());
         if servers.iter().any(is_well) {

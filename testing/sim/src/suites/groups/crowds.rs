@@ -180,16 +180,6 @@ play!(
     [wait 0s|leader killed 20s|leader pause 20s]; wait 1s; a within 1s grab 0*60; a seal"
 );
 
-// A full team frees its parcels while there is no leader. It has its room whenever the next one comes.
-scene!("groups/team-at-the-wardens-return", 0..8, |seed, traced| {
-    let away = 14_000 + seed % 8 * 250;
-    let text = format!(
-        "1 server, 256 pages, 512 slots, checked, steady: a join 1h; a seal 0*32; team 32; wait 3s; leader killed {away}ms;
-        a free; wait 13s; 30 times a within 300ms seal 0*8 then a free then wait 200ms"
-    );
-    perform(text, seed, traced, false, async |_| {})
-});
-
 // A team has freed what it had when its last leader went.
 play!(
     "groups/team-without-a-leader",
@@ -229,13 +219,6 @@ play!(
     "groups/team-writer-beside-a-holder",
     "1 server, 256 pages, 512 slots, checked, steady: a join 1h; a seal 0; b join 1h; b grab 0*40; team 48; wait 3s; leader killed 90s;
     20 times a may within 3s seal 0*2; at-most 16"
-);
-
-// The same in a team that is far from full, so that nobody counts it in the background.
-play!(
-    "groups/team-writer-beside-a-lesser-holder",
-    "1 server, 256 pages, 512 slots, checked, steady: a join 1h; a seal 0; b join 1h; b grab 0*[28|32]; team 48; wait 3s; leader killed 90s;
-    20 times a may within 3s seal 0*2; at-most 24"
 );
 
 // A teammate frees what a client has sealed.

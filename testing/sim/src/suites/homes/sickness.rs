@@ -28,7 +28,6 @@ scene!("homes/sick-last-resort", 0..8, run_last_resort);
 scene!("homes/sick-in-a-full-pool", 0..2, run_full_pool);
 scene!("homes/sick-copies", 0..4, run_copies);
 scene!("homes/room-for-pairs", 0..4, run_room_for_pairs);
-scene!("homes/room-for-hasty-pairs", 0..4, run_room_for_hasty_pairs);
 scene!("homes/lossy-client", 0..4, run_lossy_client);
 scene!("homes/lossy-server", 0..2, run_lossy_server);
 scene!("homes/congestion", 0..3, run_congestion);
@@ -212,33 +211,6 @@ fn run_room_for_pairs(seed: u64, traced: bool) -> Outcome {
             let is_early = held < servers * pages / 5;
             require(world, !(is_early && used.contains(0)), format!("{used:?} at {held} pages"));
             world.sleep(ms(20)).await;
-        }
-    })
-}
-
-/// Pairs without the sick server are much faster than those with it. They come too fast for the client's looks at its
-/// servers, or else that server is often silent for a moment. They fill the pool all the same.
-fn run_room_for_hasty_pairs(seed: u64, traced: bool) -> Outcome {
-    let (pages, is_fitful) = (PAGES as usize, seed % 2 == 1);
-    World::run_pool(scenarios(seed, 3, PAGES), traced, async move |pool| {
-        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
-        world.node.complaint.set(Some(Complaint::Lossy));
-        world.sleep(ms(1_500)).await;
-        let (storer, mut on_the_sick) = (Storer::new(&tenant.facets), 0);
-        for held in (0..3 * pages * 94 / 100).step_by(2 * 32) {
-            let (mut store, mut used) = (storer.store(Default::default()), ServerSet::default());
-            for _ in 0..2 {
-                let outcome = store.grab_apart(32, used).await;
-                require(world, outcome.is_ok(), format!("{outcome:?} with {held} pages held"));
-                used |=
-                    outcome.unwrap_or_default().iter().map(|it| it.server()).collect::<ServerSet>();
-            }
-            on_the_sick += usize::from(used.contains(0));
-            if is_fitful && used.contains(0) && on_the_sick % 100 == 0 {
-                world.node.away.begin(world.now(), ms(1_200));
-                world.sleep(ms(750)).await;
-            }
-            world.sleep(ms(if used.contains(0) { 20 } else { 1 + 2 * u64::from(is_fitful) })).await;
         }
     })
 }

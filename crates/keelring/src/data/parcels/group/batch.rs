@@ -101,14 +101,8 @@ impl Group {
             chunk.extend_from_slice(bytes);
         }
         let shared = self.client().get()?;
-        let mut store = self.advise(BlockingStore::new(shared, options, None));
-        let written = loop {
-            let pages = store.write_copies(&chunk, options.copies, &Default::default(), &|_| {})?;
-            if !self.turns_from_unopened(&pages, &mut store) {
-                break pages;
-            }
-            store.leave_home();
-        };
+        let mut store = BlockingStore::new(shared, options, None);
+        let written = store.write_copies(&chunk, options.copies, &Default::default(), &|_| {})?;
         let mut written = written.map(Vec::into_iter);
         let drafts = Vec::from_iter(batch.iter().map(|put @ (key, bytes)| {
             let copies = written[..options.copies.into()].iter_mut();
