@@ -38,6 +38,7 @@ pub mod handshake;
 #[cfg(feature = "ibverbs")]
 pub mod ibverbs;
 pub mod keep_alive;
+mod key_report;
 mod level;
 #[cfg(feature = "tcp")]
 pub mod link;
@@ -70,6 +71,7 @@ pub use handshake::{
     random,
     report::{NodeReport, RestoreGuard},
 };
+pub use key_report::KeyReport;
 pub use level::Level;
 #[doc(hidden)]
 pub use own_address::is_own_address;

@@ -3,7 +3,6 @@
 
 mod caller;
 mod change;
-mod keys;
 mod list;
 pub mod pleas;
 mod probe;
@@ -20,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Unanswered};
 pub use change::{NotChanged, all_lists, change, stored_lists};
-pub use keys::KeyReport;
+pub use keelring_verbs::KeyReport;
 pub use list::{WardenList, is_host};
 pub use probe::{Probe, SAMPLE_LEN};
 

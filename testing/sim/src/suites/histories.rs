@@ -779,8 +779,8 @@ async fn begin_beside_a_pool(pool: &[Rc<World>], case: u64) {
     match case {
         0 => silence(survivor),
         1 => {}
-        // The version follows the header's first word.
-        _ => survivor.node.memory.borrow_mut()[8..12].copy_from_slice(&12u32.to_le_bytes()),
+        // The version follows the header's first word. A 12 would pass for one flipped bit.
+        _ => survivor.node.memory.borrow_mut()[8..12].copy_from_slice(&11u32.to_le_bytes()),
     }
     pool.iter().filter(|it| it.index != survivor.index).for_each(|it| restart_blank(it, ms(0)));
     // The wardens' own pool file may lack that server.

@@ -114,6 +114,10 @@ play!("moves/leader-fails-in-a-drain", "3 servers, steady, [tcp: let D counted|n
     & at verb leader [0|1] [#30] [crash 0s|pause 3s|pause 20s] move seal free take settings then leader deposed 1s; drain 0; wait 1s~4s; await;
     b read 1; a free 2; b read 2; remove 0; wait 30s; a tidy; $D 32");
 
+// The leader sleeps while it copies, and seals its copies only after its successor has swept that server.
+play!("moves/copier-outsleeps-a-sweep", "3 servers, steady: a join 1h; a seal 2*30; a seal 0*2; a seal 0,1;
+    & at verb leader 1 [#8] pause [2s|3s|3500ms] move then leader deposed [0s|1s]; drain 0; wait 1s~4s; await; b read 1; remove 0; wait 30s; a tidy");
+
 play!("moves/leader-fails-in-a-repair", "3 servers, steady: a join 1h; a pair 0,0,1,1; a pair 1,0; down 0 60s; wait 11s;
     & at verb leader [1|2] [#30] [crash 0s|pause 3s|pause 20s] move seal settings then leader deposed 1s; wait 3s~6s; await;
     b read 0; a insists within 60s free 1; b read 1; whole 40s; wait 60s; a tidy; counted 4");

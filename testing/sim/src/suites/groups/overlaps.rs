@@ -43,8 +43,8 @@ scene!("moves/format-in-a-survey", 97..120, |seed, traced| {
     super::stage::run(text, seed, traced)
 });
 
-// With these times about one seed in eight has both.
-scene!("moves/format-early-in-a-survey", 0..32, |seed, traced| {
+// With these times about one seed in twelve has both.
+scene!("moves/format-early-in-a-survey", 0..96, |seed, traced| {
     let text = "6 servers, steady: a:other join 1h; a:other seal 0*30; a join 1h; a pair 1,3; down 3 60s; wait 30s~31s;
         leader far 300ms~600ms from 1 for 12s; rack 2 east; wait 0s~200ms; wipe 0; a insists pair 0,1; wait 2s; leader cut 0 9s; wait 6s;
         a insists free 2; wait 1s; b read 2; a list; wait 30s";

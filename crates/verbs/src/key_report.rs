@@ -1,9 +1,11 @@
 //! What a warden says of its keys.
 
-use keelring_verbs::{Key, Keys};
 use serde::{Deserialize, Serialize};
 
-/// The [fingerprints](Key::fingerprint) of a process's [`Keys`], and its rule for TLS.
+#[cfg(feature = "tcp")]
+use crate::{Key, Keys};
+
+/// The fingerprints of a process's keys, and its rule for TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyReport {
     /// Of the key that it prefers.
@@ -12,10 +14,11 @@ pub struct KeyReport {
     pub old: Option<[u8; 32]>,
     /// Of its newest operator's key. A warden that has none obeys everybody.
     pub operator: Option<[u8; 32]>,
-    /// As in [`Keys::tls`].
+    /// Whether a direct connection to a memory node needs TLS. With `None` it does, except on loopback.
     pub tls: Option<bool>,
 }
 
+#[cfg(feature = "tcp")]
 impl From<Keys> for KeyReport {
     fn from(keys: Keys) -> KeyReport {
         KeyReport {
