@@ -1,8 +1,13 @@
 """Promise: reads need no warden (docs/parcels.md).
 
-Trigger: A server comes back blank, so some parcels have lost a part. They are read while two of three wardens are down.
+Symptom: a server comes back blank, so some parcels that lay on several servers have lost a part. They give `Gone` at
+once. Then two of three wardens are down, and a read of such a parcel gives `Busy`. Sound parcels are still read,
+even in one call with the lost ones.
 
-See journal/bug-lost-leaf-needed-a-leader.md. `--control` leaves the wardens running.
+Cause: a reader that misses a part below a whole root asks the leader whether the group lives
+(journal/bug-gone-parcel-came-back.md).
+
+--control leaves the wardens running.
 """
 
 import time

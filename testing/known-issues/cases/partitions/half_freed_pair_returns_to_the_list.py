@@ -1,9 +1,11 @@
 """Promise 6: a list of a group's parcels is complete, or comes with an error.
 
-Trigger: A server falls silent while a client frees pairs. The group is listed then, and again once the server is back.
-The silence must begin between a pair's two marks, so the script tries up to eight times.
+Symptom: a server falls silent while a client frees pairs, and the free fails. A list then lacks some of those pairs,
+with no error. Once the server is back, a list has them again.
 
-See journal/bug-half-freed-pair-returned-to-the-list.md. `--control` frees nothing.
+Cause: the free has marked only one root, and a list cannot tell that from two (journal/bug-gone-parcel-came-back.md).
+
+The silence must begin between the two marks, so the script tries up to eight times. `--control` frees nothing.
 """
 
 from _pool import CONTROL, Pool, main

@@ -22,7 +22,7 @@ use super::remote::{
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Copies, Forwarding, Forwardings, Link, Name, ShareWord, Spot, Strays};
+use crate::layout::{Copies, Forwarding, Forwardings, Name, ShareWord, Spot, Strays};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -48,11 +48,6 @@ pub(super) struct Finding {
 }
 
 impl Finding {
-    /// The places at which the part is missing.
-    pub fn gaps(&self) -> Vec<Link> {
-        self.lacks.iter().map(|(copy, _)| copy.link).collect()
-    }
-
     fn has(&self, goal: Goal) -> bool {
         goal == Goal::Whole && self.found.last().is_some_and(FoundPart::is_whole)
     }

@@ -128,7 +128,6 @@ impl Manifest {
             }
             let findings = lookup.find(&parts, Goal::Whole).await?;
             for ((tree, finding), lack) in owners.into_iter().zip(findings).zip(lacks) {
-                let gaps = finding.as_ref().map(Finding::gaps).unwrap_or_default();
                 let found = finding.and_then(|Finding { mut found, unread, .. }| {
                     Ok((found.pop().ok_or(lack)?, unread.last().map(|it| it.link.server)))
                 });
@@ -140,8 +139,7 @@ impl Manifest {
                     }
                     (Ok(parts), Err(why)) => {
                         if why == ParcelError::Gone.into() && level > 0 {
-                            with_holes
-                                .push((tree, holes::Hole { root: parts.swap_remove(0).0, gaps }));
+                            with_holes.push((tree, parts.swap_remove(0).0));
                         }
                         trees[tree] = Err(why);
                     }
@@ -151,8 +149,8 @@ impl Manifest {
             wanted.dedup();
         }
         if !with_holes.is_empty() && !planted!("hole-passes-for-an-end") {
-            let (owners, holes): (Vec<_>, Vec<_>) = with_holes.into_iter().unzip();
-            let failures = Box::pin(holes::explain(lookup.remote, &holes)).await?;
+            let (owners, roots): (Vec<_>, Vec<_>) = with_holes.into_iter().unzip();
+            let failures = Box::pin(holes::explain(lookup.remote, &roots)).await?;
             owners.into_iter().zip(failures).for_each(|(tree, why)| trees[tree] = Err(why));
         }
         let manifest = |(tree, at): (Result<Vec<_>, _>, _)| {

@@ -90,27 +90,3 @@ play!(
     "4 servers, steady: drain 3; remove 3; off 3; a join 1h; wait 3s; b cut 0,1,3 60s; a cut 2 60s; leader cut 2 60s; freeze 2 20s;
     promptly add 3; a seal 3; wait 25s; b cannot read 0; wait 40s"
 );
-
-// A leaf has gone with its server's memory, and nobody leads.
-play!(
-    "gone/lost-leaf-without-a-leader",
-    "3 servers, steady: a join 1h; a seal 0,1; wipe 1; wait 5s; leader killed 20s; b within 2s read 0"
-);
-
-// A free marks one root of a pair. A list that lacks the other's server, and one that has it, must agree.
-scene!("gone/list-beside-one-mark", 0..24, |seed, traced| {
-    let text = "3 servers, steady: a join 1h; b join 1h; a pair 0,1; b read 0; b cut 1 9s; wait 3s;
-        & at verb a 1 0 reset 0s root.mark then a cut 1 2s; a may within 200ms free; wait 2s";
-    perform(text.into(), seed, traced, false, async |stage| {
-        let lister = stage.runner("b");
-        let member = lister.member().expect("it has joined");
-        let during = lister.list(&member).await;
-        stage.play("wait 9s").await;
-        let after = lister.list(&member).await;
-        if (during, after) != (Ok(0), Ok(0)) {
-            stage
-                .world()
-                .fail("parcel_risen", format!("lists give {during:?}, and then {after:?}"));
-        }
-    })
-});

@@ -5,11 +5,8 @@
 //!
 //! A pair exists once its first root does, but the second stands in for that only when it is paired. So a list pairs
 //! the second root of each pair that it has found only by the first, and a later list can do without either server.
-//!
-//! A list that skips a server must leave out a pair whose other root is marked. So every list leaves out a pair of which
-//! it has seen either root marked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -97,17 +94,10 @@ impl Groups {
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
         let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeMap::new());
-        let mut marked = BTreeSet::new();
         for Roots { mut found, loss } in lists.into_iter().flatten() {
             while !found.is_empty() {
                 let some = found.split_off(found.len().saturating_sub(8 * READS_MAX));
-                for Root { parcel, born_on, is_marked, .. } in
-                    in_place(&mut lookup, member.id, some).await?
-                {
-                    if is_marked {
-                        marked.insert(parcel.reference);
-                        continue;
-                    }
+                for Root { parcel, born_on, .. } in in_place(&mut lookup, member.id, some).await? {
                     let (reference, mut is_new) = (parcel.reference, true);
                     if let Some(twin) = reference.twin {
                         let has_second = pairs.entry(reference).and_modify(|_| is_new = false);
@@ -118,10 +108,6 @@ impl Groups {
                 self.sessions.runtime.yield_now().await;
             }
             all.loss = all.loss.or(loss);
-        }
-        if !marked.is_empty() && !planted!("half-freed-pair-is-listed") {
-            all.parcels.retain(|it| !marked.contains(&it.reference));
-            pairs.retain(|it, _| !marked.contains(it));
         }
         let lone = pairs.into_iter().filter_map(|(it, has_second)| (!has_second).then_some(it));
         if !planted!("listed-pair-stays-unpaired") {

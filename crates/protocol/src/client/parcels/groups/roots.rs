@@ -20,20 +20,17 @@ pub(super) struct Root {
     pub born_on: u16,
     /// Its place, if it is a moved part.
     pub moved_part: Option<Link>,
-    /// Whether a free of its pair has begun.
-    pub is_marked: bool,
 }
 
 impl Root {
     fn of(part: Part, here: Spot) -> Option<Root> {
         // Readers may have been told that a marked root's parcel is gone.
-        if part.is_abandoned && part.pair.is_none() && !planted!("gone-parcel-is-listed") {
+        if part.is_abandoned && (part.pair.is_some() || !planted!("gone-parcel-is-listed")) {
             return None;
         }
         Some(Root {
             born_on: part.head().name(here).forwarding,
             moved_part: part.birth.map(|_| here.link),
-            is_marked: part.is_abandoned && part.pair.is_some(),
             parcel: ListedParcel {
                 reference: ParcelRef::of_root(&part, here)?,
                 key: part.key.unwrap_or_default(),

@@ -1,0 +1,51 @@
+"""Promise: a drain moves parcels while jobs go on, and the places that it uses are kept apart from the clients'.
+
+Symptom: a running job puts a batch, frees it, and puts the next. A larger server with many groups is drained. The job
+loses its place on every other server between two batches, and all its puts give `TooManyGroups` from then on.
+
+Cause: `vacate_places` (leader/shares/vacating.rs) takes any share that is empty at that moment, even among the clients'
+places and even for a drain that cannot end anyway. `places_for` then counts the drain's places against the clients' limit.
+
+`--control` leaves the drain out.
+"""
+
+import time
+
+import _pool
+from _pool import Job, Pool, say
+
+CLIENT = """
+client, old = keelring.Client(pool), []
+def fill(count):
+    old.extend(client.join_group(f"old-{i}", keep=3600) for i in range(count))
+    return len([it.put(b"x") for it in old])
+def batch():
+    made = [group.put(b"rows", copies=2, timeout=5) for _ in range(20)]
+    client.free_parcels(*made)
+"""
+
+
+def test(control: bool) -> tuple[bool, str]:
+    pool = Pool(3, 1, lambda i: "128MiB" if i == 2 else "6MiB", ("--seats", 16))
+    job, other = Job(pool, "c", CLIENT), Job(pool, "c", CLIENT)
+    job("bool(group := client.join_group('running', keep=3600))")
+    pool.must("server", "drain", 2), time.sleep(2)
+    job("batch()")
+    pool.until("server", "add", pool.address(2)), time.sleep(2)
+    other("fill(1500)")
+    if not control:
+        pool.must("server", "drain", 2)
+    outcomes = []
+    for at in range(16):
+        if at == 8:
+            # The drain lacks room, so it is called off. The frees make slots and pages free.
+            pool.until("server", "add", pool.address(2))
+            other("client.free_parcels(*[r for it in old[::2] for _, r in it.parcels()])")
+        time.sleep(2.5)
+        outcomes.append(job.attempt("batch()"))
+        say(outcomes[-1], [it["servers"] for it in pool.status()["groups"] if it["name"] == "running"])
+    space, failed = job("client.space()"), [it for it in outcomes[10:] if it[0] != "ok"]
+    return bool(failed), f"with {space['free']} of {space['pages']} pages free, {len(failed)} of the last 6 batches failed: {failed[:1]}"
+
+
+_pool.main(test)
