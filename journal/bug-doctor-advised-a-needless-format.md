@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The tests.** The case `doctor_advises_a_needless_format`. It used to look for one phrase, and now demands that every mention of a format follows the advice to wait.
+**The tests.** The case `doctor_advises_a_needless_format`. It used to look for one phrase, and now demands that every mention of a format directly follows the advice to wait for the wardens. For a while any earlier "wait" passed, which an independent review found too weak.

@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The tests.** The case `doctor_waits_for_a_silent_server` now counts the connections to a silent port in place of seconds, so that load cannot fail it.
+**The tests.** The case `doctor_waits_for_a_silent_server` now counts the connections to a silent port in place of seconds. At first it allowed 9 and 6, since load can make a command repeat a step. It now allows 6 and 5, and judges the best of up to six runs.

@@ -11,3 +11,5 @@
 **The cost.** A format of a wholly blank pool makes one more request, and checks its servers twice.
 
 **The tests.** `a_repeated_format_never_resets_the_pools_settings` now formats the blank servers with neither flag.
+
+The refusal below level 14 had lost its test with this fix. The case `format_resets_the_settings_of_level_13` now makes it on a real pool of level 13.

@@ -134,7 +134,7 @@ fn add(pool_file: &PoolFile, force: bool) -> Result<()> {
     }
     let now = pool_file.configuration()?;
     // A process of level 13 cannot read a file that has two operator's keys.
-    let may_have_two = !now.is_founded || now.settings.level() >= Level(14);
+    let may_have_two = now.is_founded && now.settings.level() >= Level(14);
     let add_keys = |pool: &mut Pool| {
         if pool.old_key.is_none() {
             pool.old_key = Some(std::mem::replace(&mut pool.key, Key::generate()));
@@ -149,7 +149,12 @@ fn add(pool_file: &PoolFile, force: bool) -> Result<()> {
     } else {
         say(format!("{file} has a new key already."));
     }
-    if !may_have_two {
+    if !now.is_founded {
+        say(
+            "The operator's key stays the same, since no server shows that the pool has level 14. To replace it, \
+             change the key again while the pool runs.",
+        );
+    } else if !may_have_two {
         say(
             "The operator's key stays the same, since only a pool of level 14 can replace it; see `keelring upgrade`.",
         );

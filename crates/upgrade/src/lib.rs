@@ -109,6 +109,7 @@ async fn convert_all(
     } else if !survey.has_done() {
         wardens::expect_a_leader(operator, &options.wardens).await?;
         operator.expect_obeyed().await?;
+        operator.expect_current_wardens().await?;
     }
     if survey.decided().is_some() && !planted!("upgrade-plans-twice") {
         let jobs = stored_jobs(&survey).await?;

@@ -1,11 +1,13 @@
 //! `keelring warden add`, `move` and `remove` change the list of wardens.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind::ConnectionRefused;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keelring::{ConnectError, admin};
+use keelring::ConnectError;
+use keelring::admin::{self, Configuration};
 use keelring_warden::{WardenList, change_list};
 
 use crate::flags::PoolFile;
@@ -77,7 +79,7 @@ pub fn run(action: Action) -> Result<()> {
         }
     };
     file.load()?.expect_operator()?;
-    let pool = file.current()?;
+    let Configuration { pool, settings, .. } = file.configuration()?;
     for address in leaving.iter().chain(&joining) {
         WardenList::new([address.clone()]).check().map_err(|why| anyhow!(why))?;
     }
@@ -97,9 +99,14 @@ pub fn run(action: Action) -> Result<()> {
             "the warden at {address} has another key than this pool file; give both the current file"
         );
     }
-    let silent = Vec::from_iter(wardens.iter().filter(|it| it.1.is_err()).map(|it| &*it.0));
+    let heard =
+        BTreeSet::from_iter(wardens.iter().filter(|it| it.1.is_ok()).map(|it| it.0.clone()));
     if !leaving.is_empty() && !are_stopped {
-        expect_no_hidden_majority(&silent, wardens.len())?;
+        // The latest list takes effect only once all on it run. Until then, an earlier one decides.
+        let mut lists = admin::voters(&pool)?;
+        lists.insert(settings.wardens().addresses.clone());
+        lists.insert(wardens.iter().map(|it| it.0.clone()).collect());
+        lists.iter().try_for_each(|list| expect_no_hidden_majority(list, &heard))?;
     }
     for address in leaving.iter().filter(|it| wardens.iter().all(|(listed, _)| listed != *it)) {
         eprintln!("warning: {address} is not among the present wardens");
@@ -114,19 +121,20 @@ pub fn run(action: Action) -> Result<()> {
          Start any that do not run with this file, and see `keelring doctor`. Clients need no new file.",
         Vec::from_iter(list.addresses).join(", ")
     ));
-    if silent.len() == wardens.len() {
+    if heard.is_empty() {
         say("No warden has answered, so only this file has the change. Start the wardens with it.");
     }
     Ok(())
 }
 
-/// Fails if enough of the `listed` wardens may be running out of our sight to go on deciding under the old list.
+/// Fails if enough of a list's wardens may be running out of our sight to go on deciding under it.
 /// A pool's only warden has the only log, so it cannot be left behind unawares.
-fn expect_no_hidden_majority(silent: &[&str], listed: usize) -> Result<()> {
+fn expect_no_hidden_majority(list: &BTreeSet<String>, heard: &BTreeSet<String>) -> Result<()> {
+    let (silent, listed) = (Vec::from_iter(list.difference(heard).map(String::as_str)), list.len());
     if listed == 1 || 2 * silent.len() <= listed {
         return Ok(());
     }
-    let unknown = at_once(silent, |&address| (!is_closed(address)).then_some(address));
+    let unknown = at_once(silent, |address| (!is_closed(address)).then_some(address));
     let unknown = Vec::from_iter(unknown.into_iter().flatten());
     ensure!(
         2 * unknown.len() <= listed,

@@ -60,7 +60,7 @@ pub use {
     keelring_protocol::admin::Recollection,
     keelring_protocol::council::pleas::{PleadedSeat, SeatId},
     keelring_protocol::council::{KeyReport, Report as WardenReport, Standing as WardenStanding},
-    wardens::{objection, pleaded_seats, stale_keys, warden_keys, wardens},
+    wardens::{objection, pleaded_seats, stale_keys, voters, warden_keys, wardens},
 };
 
 #[cfg(doc)]

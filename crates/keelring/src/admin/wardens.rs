@@ -1,5 +1,7 @@
 //! Looks at a pool's wardens.
 
+use std::collections::BTreeSet;
+
 use keelring_protocol::council::pleas::PleadedSeat;
 use keelring_protocol::council::{KeyReport, Report, decode, encode};
 use keelring_protocol::map::{ImportPiece, ImportReply, Request};
@@ -12,6 +14,12 @@ use crate::{ConnectError, Pool, Result};
 pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).reports().await)
+}
+
+/// The lists under which the wardens that answer decide. A change that is under way is not in those.
+pub fn voters(pool: &Pool) -> Result<BTreeSet<BTreeSet<String>>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).voters().await)
 }
 
 /// A warden's address, and its keys if it answers and has level 14.
@@ -31,7 +39,7 @@ pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
 
 /// The addresses of the clients that connected to a warden without its newest key, or with one that it has retired since.
 /// Those that run connect again within a second or two, with the keys that they have then.
-pub fn stale_keys(pool: &Pool) -> Result<std::collections::BTreeSet<std::net::IpAddr>> {
+pub fn stale_keys(pool: &Pool) -> Result<BTreeSet<std::net::IpAddr>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).stale_keys().await)
 }

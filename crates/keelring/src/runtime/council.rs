@@ -12,7 +12,7 @@ use std::time::Duration;
 use keelring_protocol::Runtime;
 use keelring_protocol::council::{self, Caller, Probe, Reach, Report, Unanswered, WardenList};
 use keelring_verbs::rpc::Line;
-use keelring_verbs::{ConnectError, Pending};
+use keelring_verbs::{ConnectError, Level, Pending};
 
 use self::probe::ServerProbe;
 use super::event_loop::{OsRuntime, machine, server};
@@ -53,6 +53,13 @@ impl council::Wardens for Wardens {
     fn have_a_leader(&self) -> Pending<'_, bool> {
         Box::pin(async {
             self.reports().await.iter().any(|it| matches!(it.1, Ok(Report::Leads(_))))
+        })
+    }
+
+    fn outdated(&self) -> Pending<'_, Vec<String>> {
+        Box::pin(async {
+            let levels = self.levels().await.into_iter();
+            levels.filter_map(|(at, level)| (level? < Level::NEWEST).then_some(at)).collect()
         })
     }
 

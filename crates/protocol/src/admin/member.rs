@@ -76,6 +76,7 @@ impl Operator<'_> {
         if map.has_servers() {
             return self.outset(map, formats).await;
         }
+        self.expect_current_wardens().await?;
         let first = self.first_map(formats, &[].into(), &[].into()).await?;
         Ok(Outset { is_first: true, ..self.outset(first, formats).await? })
     }
@@ -107,6 +108,7 @@ impl Operator<'_> {
     ) -> Result<Outset, ChangeError> {
         let mut map = self.ask(Request::Read).await?;
         if !map.has_servers() {
+            self.expect_current_wardens().await?;
             let first = self.first_map(formats, limits, teams).await?;
             map = self.ask(Request::Create(Box::new(first))).await?;
         }

@@ -141,6 +141,11 @@ impl Caller {
         answers.map(|(address, level)| (address, level.map(keelring_verbs::Level))).collect()
     }
 
+    /// The lists under which the wardens that answer decide. A change that is under way is not in those.
+    pub async fn voters(&self) -> BTreeSet<BTreeSet<String>> {
+        self.ask_each(&Request::Voters).await.into_iter().filter_map(|it| it.1).collect()
+    }
+
     /// Each warden's keys. One of level 13 answers without them.
     pub async fn keys(&self) -> Vec<(String, Result<Option<KeyReport>, ConnectError>)> {
         let ask = async |address: String| {

@@ -113,6 +113,11 @@ pub trait Wardens {
 
     /// Whether a warden leads just now. This does not wait for one.
     fn have_a_leader(&self) -> Pending<'_, bool>;
+
+    /// The addresses of the wardens that answer, and lack this release's level.
+    fn outdated(&self) -> Pending<'_, Vec<String>> {
+        Box::pin(async { Vec::new() })
+    }
 }
 
 /// A process's ways to the servers and to the wardens.

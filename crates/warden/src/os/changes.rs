@@ -58,11 +58,13 @@ impl Asked {
         Some(Asked { what, kind })
     }
 
-    /// The reply, if the sender may not ask this.
-    pub fn refusal(&self, served: &Served) -> Option<Vec<u8>> {
-        if self.kind == Kind::Close || served.is_operator() || planted!("wardens-obey-a-job") {
-            return None;
-        }
+    /// Whether the sender may ask this, by what it proved when it connected.
+    pub fn is_allowed(&self, served: &Served) -> bool {
+        self.kind == Kind::Close || served.is_operator() || planted!("wardens-obey-a-job")
+    }
+
+    /// The reply to a sender that may not ask this.
+    pub fn refusal(&self, served: &Served) -> Vec<u8> {
         relay_log!(
             Warn,
             "refused {}, which lacks the operator's key and asked to {}",
@@ -70,7 +72,7 @@ impl Asked {
             self.what
         );
         let why = "this pool file lacks the wardens' `operator_key`; use a copy of their file";
-        Some(encode(&(self.kind != Kind::List).then(|| encode(&Err::<(), _>(why)))))
+        encode(&(self.kind != Kind::List).then(|| encode(&Err::<(), _>(why))))
     }
 
     /// Logs the request, unless the reply says that this warden does not lead.

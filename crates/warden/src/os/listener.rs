@@ -152,6 +152,7 @@ impl Listener {
     /// Ends with the first request that only a warden makes.
     async fn serve_client(&self, served: &mut Served) -> io::Result<Vec<u8>> {
         let mut request = timeout(IDLE_MAX, served.request()).await??;
+        let mut is_first = true;
         loop {
             match decode(&request) {
                 Some(Request::Peer(_) | Request::Poll(_))
@@ -162,8 +163,9 @@ impl Listener {
                 Some(Request::Plead(hello, ends)) => {
                     return Err(self.hear_pleas(served, hello, ends).await);
                 }
-                _ => request = self.answer(served, &request).await?,
+                _ => request = self.answer(served, &request, is_first).await?,
             }
+            is_first = false;
         }
     }
 
@@ -194,17 +196,24 @@ impl Listener {
         mut request: Vec<u8>,
     ) -> io::Result<Infallible> {
         loop {
-            request = self.answer(served, &request).await?;
+            request = self.answer(served, &request, false).await?;
         }
     }
 
-    /// Gives the next request.
-    async fn answer(&self, served: &mut Served, request: &[u8]) -> io::Result<Vec<u8>> {
+    /// Gives the next request. `is_first` says whether this one has opened the connection.
+    async fn answer(
+        &self,
+        served: &mut Served,
+        request: &[u8],
+        is_first: bool,
+    ) -> io::Result<Vec<u8>> {
         let decoded = decode(request);
         let change = decoded.as_ref().and_then(Asked::of);
-        if let Some(refusal) = change.as_ref().and_then(|it| it.refusal(served)) {
-            // The sender may have got the key since it connected.
-            timeout(IDLE_MAX, served.reply(&refusal)).await??;
+        if let Some(forbidden) = change.as_ref().filter(|it| !it.is_allowed(served)) {
+            // The sender may have got the key since it connected. Without a reply, it asks again on a new connection.
+            if is_first {
+                timeout(IDLE_MAX, served.reply(&forbidden.refusal(served))).await??;
+            }
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let reply = match decoded {

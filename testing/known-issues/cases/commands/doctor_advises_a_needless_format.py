@@ -10,6 +10,12 @@ import time
 
 from _pool import CONTROL, Pool, main, until
 
+# All that may lead up to the advice: for a blank server, and for one that the wardens are formatting just then.
+PATIENT = (
+    "wait a minute for the wardens to format it. If it stays blank, ",
+    "its format is unfinished; wait for it, or run ",
+)
+
 
 def test() -> tuple[bool, str]:
     pool = Pool(3, size="64MiB", wardens=1)
@@ -21,9 +27,9 @@ def test() -> tuple[bool, str]:
         pool.wipe(node), pool.start_node(node)
     pool.start_warden(0)
     advice = [it for it in pool.tell("doctor")[1].splitlines() if "`keelring format" in it]
-    is_hasty = any("wait" not in it.partition("`keelring format")[0] for it in advice)
     if CONTROL:
-        return is_hasty or not advice, f"doctor says: {advice}"
+        return not any("If it stays blank, `keelring format" in it for it in advice), f"doctor says: {advice}"
+    is_hasty = not all(it.partition("`keelring format")[0].endswith(PATIENT) for it in advice)
     is_back = bool(until(lambda: pool.run("status")[0] == 0, 90, pause=1))
     return is_hasty or not is_back, f"doctor advised a format at once: {is_hasty}; the pool came back: {is_back}"
 
