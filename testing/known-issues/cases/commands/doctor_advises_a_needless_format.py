@@ -10,9 +10,10 @@ import time
 
 from _pool import CONTROL, Pool, main, until
 
-# All that may lead up to the advice: for a blank server, and for one that the wardens are formatting just then.
+# All that may lead up to the advice: from a blank server, from the leader, and while the wardens format.
 PATIENT = (
     "wait a minute for the wardens to format it. If it stays blank, ",
+    "For one that stays blank or on another region, run ",
     "its format is unfinished; wait for it, or run ",
 )
 
