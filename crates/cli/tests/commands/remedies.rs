@@ -20,10 +20,10 @@ fn advised_format(file: &Path, line: &str) -> String {
 fn the_advised_format_spares_the_other_servers() {
     let cluster = governed(&spec(3));
     let file = cluster.pool_file();
-    // These damage the header's checksum, its version, and its magic.
+    // These damage the header's checksum, its version, and its magic. One flipped bit would be mended.
     for at in [30, 8, 0] {
         for line in ["doctor", "status", "audit"] {
-            tamper(cluster.pool(), 1, |batch| batch.write(at, &[99]));
+            tamper(cluster.pool(), 1, |batch| batch.write(at, &[0x99]));
             let done = succeeds(&file, &advised_format(&file, line));
             assert!(done.lines().all(|it| it.starts_with("server 1:")), "{line}: {done}");
         }
