@@ -6,12 +6,12 @@
 
 **Cause.** A client read its file only when it was asked or refused, or had two keys. It then took only the keys, and kept its clear sessions.
 
-**Fix.** It now reads the file every two seconds, and parses it only if the text has changed. A clear session ends at its next list once the file demands TLS, and its channels end with it. The client pleads with the wardens of a later list in the file, and with those of the map too, since the file may be ahead of a change that never comes about.
+**Fix.** At first it read the file every two seconds, which [did harm](bug-client-read-its-file-unasked.md). It now reads the wardens there while it is cut off from everybody. A clear session ends at its next list once the client has read a demand for TLS, and its channels end with it. The client pleads with the wardens of a later list in the file, and with those of the map too, since the file may be ahead of a change that never comes about.
 
 We did not use inotify. A user gets only 128 instances by default, and it sees no change on a network file system.
 
-**What is left.** A cut-off client whose file is not updated cannot find wardens that have all moved.
+**What is left.** A cut-off client whose file is not updated cannot find wardens that have all moved. A healthy client reads a demand for TLS only when it is asked to.
 
-**Cost.** Each client starts a short thread every two seconds. A clear session takes an uncontended read lock for each list of the background thread.
+**Cost.** A clear session takes an uncontended read lock for each list of the background thread.
 
-**Tests.** The guards `running_client_ignores_its_demand_for_tls` and `cut_off_client_misses_a_move_of_all_wardens`.
+**Tests.** The guards `asked_client_ignores_its_demand_for_tls` and `cut_off_client_misses_a_move_of_all_wardens`.

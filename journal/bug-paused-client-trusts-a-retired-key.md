@@ -15,4 +15,4 @@
 | The wardens store their clients in the log. | A machine that died in silence would fail `key status` for ever, and a new process is still missed. |
 | `key add` writes an end for the old key into the file. | It must allow days for a change, so it only bounds the danger. The last release also refuses a file with an unknown line. |
 
-The danger lies in the outdated file, and a paused client is only one of its readers. A running client now [reads its file every two seconds](bug-client-did-not-follow-its-file.md), so copying the file everywhere ends it.
+The danger lies in the outdated file, and a paused client is only one of its readers. A running client with two keys reads its file every second, so copying the file everywhere ends it.

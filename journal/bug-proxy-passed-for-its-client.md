@@ -17,8 +17,10 @@
 
 Those four were only thought through.
 
-**What is left.** A proxy that also copies the segment size passes for a direct connection. So does any transparent proxy in front of a client or warden of level 13.
+**A mistake in that fix.** A SYN cookie rounds the size to 536 bytes, or to 1,220 over IPv6. An independent test found that a warden with `tcp_syncookies=2` therefore saw no client's end. Such a warden now takes the rounded size for a signature. Other wardens do not, since a proxy on a narrow path has that size too.
 
-**Cost.** The handshake takes a few more segments. A warden that answers with SYN cookies rounds the size, so that client's pages wait for its whole lease after a kill.
+**What is left.** With that setting, a proxy whose segments are under 1,300 bytes, or 1,420 over IPv6, passes for a direct connection. So does one that also copies the segment size, on any machine, and any transparent proxy in front of a client or warden of level 13.
 
-**Tests.** The guard `transparent_proxy_ends_a_paused_client`, and `only_a_signed_connection_arrives_signed`. The guard `one_lost_probe_hides_a_paused_clients_end` shows that a direct FIN still counts.
+**Cost.** The handshake takes a few more segments. During a flood of connections a warden answers with SYN cookies, and a client that connects then has its pages wait for its whole lease after a kill.
+
+**Tests.** The guards `transparent_proxy_ends_a_paused_client` and `syn_cookies_hide_a_clients_end`, and `only_a_signed_connection_arrives_signed`. The guard `one_lost_probe_hides_a_paused_clients_end` shows that a direct FIN still counts.

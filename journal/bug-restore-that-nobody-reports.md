@@ -33,10 +33,10 @@ It ends the wrong answers once the leader looks, but cannot prevent the first. I
 
 A later review restored a node while its only holder was paused. The warden saw that holder's lease word go back, and five seconds later the node lent the holder's pages to a second client.
 
-Every scan already reads the lanes' heads and tails, which only rise. A restore that frees held pages undoes a take, and so lowers a head. A warden now makes everybody refuse the server if a counter has fallen between two scans of one run of the node, and a second word agrees. That is another such counter, or a lease word that has leapt by over half a lap.
+Every scan already reads the lanes' heads and tails, which only rise. A restore that frees held pages undoes a take, and so lowers a head. A warden now makes everybody refuse the server if a counter has fallen between two scans of one run of the node, and a second word agrees. That is another such counter. At first a lease word could serve too, which [was unsound](bug-joins-passed-for-a-rollback.md).
 
 This has none of the counter's faults. It adds no verb, so it shifts no timing. Every warden does it, so it needs no leader. No single word condemns a server. We also thought of reading a seat's sequence number in each scan, which would have cost a verb.
 
-It still cannot prevent a grab before the next scan, which is up to 0.15 s later, or 0.75 s in a wide pool. It misses a restore while no warden watches, and one that undoes only writes or parcels. With a single lane, it can miss one that undoes only takes and thousands of one client's commits.
+It still cannot prevent a grab before the next scan, which is up to 0.15 s later, or 0.75 s in a wide pool. It misses a restore while no warden watches, and one that undoes only writes or parcels. It also misses one that lowers only one counter.
 
 The tests are the guard `unreported_restore_gives_pages_two_holders`, and the scene `restores/beside-a-paused-holder` with the planted bug `warden-overlooks-a-rollback`.

@@ -26,6 +26,10 @@ impl PleaDialer for Cuttable<dyn PleaDialer> {
         self.inner.listed()
     }
 
+    fn note_isolation(&self) {
+        self.inner.note_isolation();
+    }
+
     fn may_leave_notes(&self) -> bool {
         !(self.is_cut)()
     }

@@ -1,13 +1,12 @@
 //! Follows the pool file's keys, its rule for TLS, and its list of wardens.
 
-use std::hash::{DefaultHasher, Hasher};
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
-use keelring_protocol::council::WardenList;
 use keelring_protocol::{Background, DialQueue, DialReason};
 use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
@@ -22,38 +21,36 @@ use crate::shared::Shared;
 /// several times a second.
 const RELOAD_GAP: Duration = Duration::from_millis(500);
 
-/// How much longer a client waits if nobody asks, and no key is being changed. A warden that has moved needs the
-/// shortest lease to miss a client.
-const CALM_WAIT: Duration = Duration::from_millis(1_500);
-
 /// An unusual size, so that the C library keeps this stack for our next thread. Starting that
 /// thread then maps no memory, which the background thread must never do.
 const STACK_LEN: usize = 384 << 10;
 
-/// What a client has found in a pool file that has changed.
-struct News {
-    digest: u64,
-    wardens: WardenList,
-}
-
-/// Reads the pool file whenever the protocol calls for that, and else every second or two. A file system can hang, so
-/// the file is read on another thread. That thread is short-lived, since a machine may run very many clients.
+/// Reads the pool file's keys whenever the protocol calls for that, and each second while there is an old key, since
+/// nobody refuses a client that has both. A client that is cut off from everybody reads only the wardens, since its file
+/// may be older than its keys. Without such a cause, the file is left alone.
 pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: Rc<pleas::Dialer>) {
     // Several clients may share one keyring, and each must show new keys to its own servers.
-    let (mut digest, mut keys) = (None, shared.pool.load().keyring().keys());
+    let mut keys = shared.pool.load().keyring().keys();
     while shared.pool.load().has_key_file() {
         let has_old_key = shared.pool.load().keyring().keys().old.is_some();
-        let wait = pin!(sleep(if has_old_key { RELOAD_GAP } else { CALM_WAIT }));
-        let was_asked = matches!(select(background.keys_wanted(), wait).await, Either::Left(_));
-        let (pool, (tell, told)) = (shared.pool.load_full(), oneshot::channel());
-        let thread = keelring_verbs::threads::with_stack(STACK_LEN).name("keelring-keys".into());
-        let started = thread.spawn(move || _ = tell.send(read_news(&pool, digest)));
-        if let Err(error) = started
-            && was_asked
-        {
-            relay_log!(Warn, "cannot start a thread to read the pool file's keys: {error}");
+        let tick =
+            pin!(async { if has_old_key { sleep(RELOAD_GAP).await } else { pending().await } });
+        let isolated = pin!(pleas.isolated.notified());
+        let (was_asked, is_isolated) =
+            match select(background.keys_wanted(), select(isolated, tick)).await {
+                Either::Left(_) => (true, false),
+                Either::Right((cause, _)) => (false, matches!(cause, Either::Left(_))),
+            };
+        let pool = shared.pool.load_full();
+        if is_isolated {
+            let read = move || Some(pool.read_again().ok()??.wardens);
+            if let Some(wardens) = on_a_thread(read).await {
+                pleas.listed.replace(wardens);
+            }
+        } else {
+            on_a_thread(move || take_keys(&pool)).await;
         }
-        let (news, pool) = (told.await.ok().flatten(), shared.pool.load_full());
+        let pool = shared.pool.load_full();
         let earlier = std::mem::replace(&mut keys, pool.keyring().keys());
         if must_show(&pool, keys != earlier, was_asked) {
             // Any other node will see the keys when we next connect.
@@ -64,28 +61,21 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: R
             let servers = background.sessions().filter(|&it| pool.address(it).is_some());
             join_all(servers.map(show)).await;
         }
-        if let Some(news) = news {
-            digest = Some(news.digest);
-            pleas.listed.replace(news.wardens);
-        }
         sleep(RELOAD_GAP).await;
     }
 }
 
-/// Takes the file's keys, unless its text still has the `known` digest. A large pool's file takes a while to parse.
-fn read_news(pool: &Pool, known: Option<u64>) -> Option<News> {
-    let path = pool.path()?;
-    let read_digest = || {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(&std::fs::read(path).ok()?);
-        Some(hasher.finish())
-    };
-    let digest = read_digest().filter(|&it| Some(it) != known)?;
-    let wardens = Pool::load(path).ok()?.wardens;
-    take_keys(pool)?;
-    // The file may have changed under us, and may change back.
-    let digest = if read_digest() == Some(digest) { digest } else { 0 };
-    Some(News { digest, wardens })
+/// A file system can hang, so the file is read on another thread. That thread is short-lived, since a machine may run
+/// very many clients.
+async fn on_a_thread<T: Send + 'static>(
+    read: impl FnOnce() -> Option<T> + Send + 'static,
+) -> Option<T> {
+    let (tell, told) = oneshot::channel();
+    let thread = keelring_verbs::threads::with_stack(STACK_LEN).name("keelring-keys".into());
+    if let Err(error) = thread.spawn(move || _ = tell.send(read())) {
+        relay_log!(Warn, "cannot start a thread to read the pool file: {error}");
+    }
+    told.await.ok().flatten()
 }
 
 /// Says whether the keys have changed, unless the file is unreadable or another pool's.

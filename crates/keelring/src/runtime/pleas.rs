@@ -8,6 +8,7 @@ use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
 use keelring_protocol::council::{Request, WardenList, decode, encode};
 use keelring_verbs::rpc::{Line, OneWay};
 use keelring_verbs::{Keyring, Pending};
+use tokio::sync::Notify;
 
 use super::council::Lines;
 use crate::Pool;
@@ -27,13 +28,15 @@ pub(super) struct Dialer {
     keyring: Keyring,
     /// The wardens in the pool file, as that was last read.
     pub listed: RefCell<WardenList>,
+    /// The cue to read that list again.
+    pub isolated: Notify,
     lines: Lines,
 }
 
 impl Dialer {
     pub fn new(pool: &Pool) -> Dialer {
         let listed = pool.wardens.clone().into();
-        Dialer { keyring: pool.keyring(), listed, lines: Lines::default() }
+        Dialer { keyring: pool.keyring(), listed, isolated: Notify::new(), lines: Lines::default() }
     }
 
     fn line(&self, address: &str) -> Rc<Line> {
@@ -44,6 +47,10 @@ impl Dialer {
 impl PleaDialer for Dialer {
     fn listed(&self) -> WardenList {
         self.listed.borrow().clone()
+    }
+
+    fn note_isolation(&self) {
+        self.isolated.notify_one();
     }
 
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {

@@ -124,6 +124,9 @@ impl Pleader {
                 self.named.take();
             } else if !self.held().is_empty() && !planted!("cut-off-client-learns-of-no-warden") {
                 let lines = self.lines.borrow();
+                if lines.values().all(Option::is_none) {
+                    self.dialer.note_isolation();
+                }
                 let open = lines.iter().filter(|(_, line)| line.is_some());
                 inquiries.extend(open.map(|(address, _)| self.inquire(address.clone())));
             }

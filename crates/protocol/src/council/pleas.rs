@@ -45,6 +45,9 @@ pub trait PleaDialer {
         WardenList::default()
     }
 
+    /// Hears that the client reaches no warden and renews no lease. Only its pool file could now name a new warden.
+    fn note_isolation(&self) {}
+
     /// Whether the client may leave notes for the wardens in its seats. Tests that drop its pleas say no.
     fn may_leave_notes(&self) -> bool {
         true

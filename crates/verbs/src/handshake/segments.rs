@@ -12,6 +12,9 @@ use tokio::net::{TcpSocket, TcpStream};
 
 const SIGNED_LEN: u32 = 777;
 
+/// What a SYN cookie makes of that size, over IPv4 and IPv6.
+const COOKIE_LENS: [u32; 2] = [536, 1220];
+
 /// TCP's options take up to so many bytes of a segment.
 const OPTIONS_LEN_MAX: u32 = 40;
 
@@ -32,7 +35,14 @@ pub(crate) async fn connect(address: SocketAddr, signs: bool) -> io::Result<TcpS
 
 /// Whether the peer has signed this connection.
 pub(crate) fn is_signed(socket: impl AsFd) -> bool {
-    (SIGNED_LEN - OPTIONS_LEN_MAX..=SIGNED_LEN).contains(&info(socket).tcpi_snd_mss)
+    let found = info(socket).tcpi_snd_mss;
+    let is_about = |len: u32| (len - OPTIONS_LEN_MAX..=len).contains(&found);
+    is_about(SIGNED_LEN) || COOKIE_LENS.into_iter().any(is_about) && always_sends_cookies()
+}
+
+/// A proxy on a narrow path has a cookie's size too. So that counts only where no signature could ever arrive whole.
+fn always_sends_cookies() -> bool {
+    std::fs::read("/proc/sys/net/ipv4/tcp_syncookies").is_ok_and(|it| it.starts_with(b"2"))
 }
 
 /// For how long the peer has acknowledged nothing, if any segment is waiting for that.

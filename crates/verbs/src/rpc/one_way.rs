@@ -4,18 +4,20 @@
 //! sends nothing here after the handshake, and a client that goes on living ends such a connection only by a reset.
 
 use std::cell::Cell;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::task::{Poll, Waker};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{Either, select};
 use rustix::net::{RecvFlags, connect_unspec, recv, shutdown};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::{Line, Served, framed};
-use crate::event_loop::{Watched, with_tokio};
+use crate::event_loop::{Watched, sleep, with_tokio};
 use crate::handshake::dial::probe_when_idle;
 use crate::handshake::kept_socket::BareSocket;
 use crate::handshake::segments;
@@ -41,7 +43,7 @@ pub struct OneWay {
     waiting_since: Cell<Instant>,
     has_failed: Cell<bool>,
     is_finished: Cell<bool>,
-    waker: Cell<Option<Waker>>,
+    has_sent: Notify,
 }
 
 /// What the warden's end has found.
@@ -73,8 +75,8 @@ impl Line {
             let (stream, link) = self.connect().await?;
             let ends = canonical([stream.local_addr()?, stream.peer_addr()?]);
             let (socket, waiting_since) = (stream.watch()?, Instant::now().into());
-            let (has_failed, is_finished, waker) = Default::default();
-            Ok(OneWay { socket, ends, link, waiting_since, has_failed, is_finished, waker })
+            let (has_failed, is_finished, has_sent) = Default::default();
+            Ok(OneWay { socket, ends, link, waiting_since, has_failed, is_finished, has_sent })
         };
         with_tokio(opening).await
     }
@@ -101,8 +103,8 @@ impl OneWay {
         };
         if self.has_failed.get() || self.is_stuck() || !framed(bytes).is_ok_and(is_whole) {
             self.has_failed.set(true);
-            self.waker.take().into_iter().for_each(Waker::wake);
         }
+        self.has_sent.notify_one();
     }
 
     fn is_stuck(&self) -> bool {
@@ -116,14 +118,19 @@ impl OneWay {
     /// Waits until the connection is broken.
     pub async fn broken(&self) {
         let read = || recv(&self.socket, &mut [0; 1], RecvFlags::empty()).map(|(len, _)| (len, 1));
-        poll_fn(|cx| {
-            self.waker.set(Some(cx.waker().clone()));
-            match self.has_failed.get() {
-                true => Poll::Ready(()),
-                false => self.socket.poll_read_with(cx, read).map(drop),
+        // Unacknowledged bytes suspend the idle probes, so the last message needs watching too.
+        while !self.has_failed.get() && !self.is_stuck() {
+            let is_waiting = segments::unacknowledged(&self.socket).is_some();
+            let tick = pin!(async {
+                if is_waiting { sleep(UNACKNOWLEDGED_MAX / 3).await } else { pending().await }
+            });
+            let ended = poll_fn(|cx| self.socket.poll_read_with(cx, read));
+            if let Either::Left(_) =
+                select(ended, select(pin!(self.has_sent.notified()), tick)).await
+            {
+                return;
             }
-        })
-        .await;
+        }
     }
 
     /// Closes the connection in order, as the end of the process would.

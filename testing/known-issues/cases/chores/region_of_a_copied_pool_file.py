@@ -15,7 +15,7 @@ FLAGS = "--seats", 64, "--lease-s", 30
 
 
 def read(pages: keelring.Pages) -> str:
-    """Gives an outcome within about 30 s."""
+    """Gives an outcome within about 10 s."""
 
     def attempt() -> str | None:
         try:
@@ -25,7 +25,7 @@ def read(pages: keelring.Pages) -> str:
         except keelring.KeelringError as error:
             return type(error).__name__
 
-    return sleep_until(attempt, 25) or "BusyError"
+    return sleep_until(attempt, 5) or "BusyError"
 
 
 def test() -> tuple[bool, str]:
@@ -49,6 +49,9 @@ def test() -> tuple[bool, str]:
         pool.stop(pool.nodes[0])
         pool.start_node(0, region=region, may_refuse=region is not None)
         time.sleep(1.5)
+    # The holder's time begins once the node serves again.
+    if not sleep_until(lambda: pool.run("status")[0] == 0, 30):
+        raise RuntimeError("the node has not come back")
     outcome = read(pages)
     return outcome != "intact", f"the holder's read gives {outcome}"
 

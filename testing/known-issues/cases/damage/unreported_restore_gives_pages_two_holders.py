@@ -1,7 +1,7 @@
-"""Promise 1: no page has two holders, once a warden has looked at a server that has gone back in time.
+"""Promise 1: no page has two holders.
 
 Trigger: a node's memory goes back to an earlier state, and nothing reports that. The only holder is paused, within its
-lease, and so cannot notice. A second client then asks for all pages.
+lease, and so cannot notice. Five seconds later a second client asks for all pages.
 See journal/bug-restore-that-nobody-reports.md.
 
 The script stands in for the hypervisor. It pauses the node, and saves or restores its region together with its counts
@@ -19,7 +19,7 @@ from pathlib import Path
 
 import keelring
 from _data import Holder
-from _pool import CONTROL, Pool, main, until
+from _pool import CONTROL, Pool, main
 
 
 def memory_of(pool: Pool) -> list[memoryview]:
@@ -53,16 +53,13 @@ def test() -> tuple[bool, str]:
         for now, earlier in zip(memory, snapshot, strict=True):
             now[:] = earlier
     pool.nodes[0].send_signal(signal.SIGCONT)
-
-    # Only a warden that has looked can know.
-    def is_refused() -> bool:
-        return "back in time" in "".join(map(str, pool.run("status")))
-
-    was_refused = until(is_refused, 5 if CONTROL else 30)
+    # In steps, so that a stall of the machine uses up only one.
+    for _ in range(50):
+        time.sleep(0.1)
     try:
         keelring.Client(pool.file).close()
     except keelring.KeelringError as error:
-        if CONTROL or not was_refused:
+        if CONTROL or "back in time" not in str(error):
             raise
         return False, f"a second client is refused: {error}"
     twice = max(0, held + Holder(pool, "second").ask(f"fill {pages}") - pages)

@@ -104,7 +104,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 scene!("restores/beside-a-paused-holder", 0..16, |seed, traced| {
-    let mut scenario = Scenario::calm(seed, PAGES as u32, 2, 1 + seed as u32 % 2, 16);
+    let mut scenario = Scenario::calm(seed, PAGES as u32, 2, 2 + seed as u32 % 2, 16);
     scenario.geometry.lease = DEFAULT_LEASE;
     World::run_pool(vec![scenario; 2], traced, async move |pool| {
         pool.iter().for_each(lifecycle::supervise);
@@ -112,7 +112,7 @@ scene!("restores/beside-a-paused-holder", 0..16, |seed, traced| {
     })
 });
 
-/// Nothing reports this restore, and its only victim is paused. So only a warden can notice.
+/// Nothing reports this restore, and its only victim is paused. So only a warden can notice, by two lanes' heads.
 async fn forget_a_paused_holder(pool: &[Rc<World>], had_joined: bool) {
     pool[0].sleep(ms(1_000)).await;
     let before = save(pool);

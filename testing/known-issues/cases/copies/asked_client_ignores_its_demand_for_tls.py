@@ -1,0 +1,12 @@
+"""Promise: either end can demand TLS (SECURITY.md).
+
+Trigger: a running client's pool file is changed to say `tls = true`, and `keelring key status` asks the client to read
+it. See journal/bug-client-did-not-follow-its-file.md.
+
+With --control the client connects after the change.
+"""
+
+from _pool import main
+from _tls import demand_tls
+
+main(lambda control: demand_tls(connects_late=control, is_asked=True))
