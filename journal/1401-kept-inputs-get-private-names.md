@@ -32,7 +32,7 @@ The first draft missed two things, which we found by reading. Another we foresaw
 
 ## The cost
 
-Renaming a spilled value reads it from disk once. Kept values go up to 500 ms after their shuffle, and no longer at once. Each transition takes one more Python call.
+Renaming a spilled value read it from disk once, which [proved to be a bug](bug-dask-rename-read-spilled-inputs.md). Kept values go up to 500 ms after their shuffle, and no longer at once. Each transition takes one more Python call.
 
 These are the scheduler's processor seconds for many open shuffles of four scattered inputs each, from single runs on a busy machine.
 

@@ -38,10 +38,11 @@ def cluster(pool_file: Any, settings: dict | None = None, **options: Any) -> Ite
         "keelring.pool-file": str(pool_file),
     }
     options = {"n_workers": 3, "processes": False, "threads_per_worker": PARTS + 1} | options
+    options.setdefault("memory_limit", 0)
     local = dict(host="127.0.0.1", protocol="tcp://", dashboard_address="127.0.0.1:0")
     with (
         dask.config.set(defaults | (settings or {})),
-        Client(silence_logs=logging.ERROR, memory_limit=0, **local, **options) as client,
+        Client(silence_logs=logging.ERROR, **local, **options) as client,
     ):
         yield client
         assert not client.get_events("transitions"), "the scheduler's state went wrong"

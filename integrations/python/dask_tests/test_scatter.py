@@ -1,5 +1,6 @@
 """The plug-in keeps scattered inputs for a restart. That must never give a job another's rows."""
 
+import os
 import uuid
 
 import dask
@@ -39,7 +40,64 @@ def test_scattered_names_are_free_when_their_shuffle_ends(
     monkeypatch.setattr("keelring.dask.scheduler._TIDY_PERIOD_MS", 10**7)
     with cluster(pool.pool_file) as client:
         distributed.wait(job := batch(client, Gate()))
-        assert (rig.ids(job), rig.results(client, "part-")) == (rig.ALL, [])
+        assert rig.ids(job) == rig.ALL
+        # The names need no round of tidying, on the scheduler or on a worker.
+        assert client.cluster.scheduler.tasks.keys().isdisjoint(NAMES)
+        eventually(lambda: not held_by_workers(client, "part-"))
+
+
+def test_scattered_inputs_go_when_their_shuffle_ends(client: Client) -> None:
+    job = batch(client, gate := Gate(8))
+    with gate.holding():
+        await_spent(client)
+        assert len(held_by_workers(client, KEPT)) == PARTS
+    assert rig.ids(job) == rig.ALL
+    await_only(client, job)
+
+
+def await_only(client: Client, job: Future) -> None:
+    """Waits until no input is left under any name, although the program still holds the job."""
+
+    def held() -> set:
+        keys = {task.key for task in rig.results(client, "")} | held_by_workers(client, "")
+        return {key for key in keys if "shuffle-barrier" not in key}  # A shuffle may linger.
+
+    eventually(lambda: held() == {job.key})
+
+
+@pytest.mark.parametrize("is_spilled", [False, True])
+def test_a_rename_neither_reads_nor_writes_the_disk(pool: LocalPool, is_spilled: bool) -> None:
+    def spill(dask_worker: distributed.Worker) -> None:
+        while is_spilled and dask_worker.data.fast:
+            dask_worker.data.evict()
+        # There is no room for a second copy of an input.
+        dask_worker.data.n = dask_worker.data.fast.total_weight + 5000
+
+    def uses() -> list[float]:
+        return [data.cumulative_metrics[f"disk-{it}", "count"] for it in ("read", "write")]
+
+    settings = {"distributed.worker.validate": True}
+    with cluster(pool.pool_file, settings, n_workers=1, memory_limit="1TB") as client:
+        (worker,) = client.cluster.workers.values()
+        data, parts = worker.data, client.scatter([rig.draw(at) for at in range(PARTS)])
+        job = client.compute(rig.mix_after(dd.from_delayed(parts, meta=META), late := Gate(0)))
+        with late.holding(1):
+            eventually(lambda: len(rig.results(client, "transfer")) == PARTS)
+            eventually(lambda: worker.state.executing_count == 1)
+            client.run(spill)
+            before, size = uses(), worker.state.tasks[parts[0].key].nbytes
+            release(client, *parts)
+            eventually(lambda: not held_by_workers(client, "DataFrame-"))
+            client.run(lambda dask_worker: dask_worker.validate_state())
+            kept = held_by_workers(client, KEPT)
+            sizes = [worker.state.tasks[key].nbytes for key in kept]
+            assert sizes == pytest.approx([size] * PARTS, rel=0.1)
+            assert {key in data.disk for key in kept} == {is_spilled} and uses() == before
+            data.n = 10**9
+            rig.wipe(pool)
+        assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
+        await_only(client, job)
+        assert data.spilled_total == (0, 0) and not os.listdir(data.slow.data.d.directory)
 
 
 @pytest.mark.parametrize("is_scatter_released", ["before", "after"])
@@ -57,7 +115,7 @@ def test_a_persisted_result_of_scattered_inputs_stays_for_a_restart(
         rig.await_copies(client, "transfer", 8)
         rig.wipe(pool)
     assert rig.ids(job) == rig.ALL and "lost" in rig.events(client)
-    eventually(lambda: not held_by_workers(client, KEPT))
+    await_only(client, job)
 
 
 @pytest.mark.parametrize("direct", [False, True])

@@ -18,7 +18,7 @@ from pathlib import Path
 import dask
 import dask.dataframe as dd
 import pandas as pd
-from _dask import META, apart, await_freed, await_inputs, draw, events, late
+from _dask import META, ROWS, apart, await_freed, await_inputs, draw, events, late
 from _pool import CONTROL, Pool, main
 
 PARTS = 12
@@ -59,7 +59,8 @@ def test() -> tuple[bool, str]:
         except BaseException as error:
             assert "Cancelled" in type(error).__name__ or "Lost" in type(error).__name__, error
             return True, f"batch 1 failed with {error!r:.100} after {events(client)}"
-        return set(counts) != {1}, f"batch 1 has so many rows of each batch: {counts}, after {events(client)}"
+        assert CONTROL or "--plain" in sys.argv or "lost" in events(client), "batch 1 never restarted"
+        return counts != {1: PARTS * ROWS}, f"batch 1 has so many rows of each batch: {counts}, after {events(client)}"
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from dask._task_spec import GraphNode
 from dask.typing import Key
 from distributed import Scheduler, Worker
 from distributed.scheduler import TaskState
+from distributed.spill import SpillBuffer
 
 _PREFIX = "keelring-kept-"
 
@@ -61,16 +62,36 @@ def rename(scheduler: Scheduler, task: TaskState) -> None:
 
 def orders(task: TaskState, old: Key, stimulus_id: str) -> dict[str, list[dict[str, Any]]]:
     """What the holders of a renamed result must do. It travels as Dask's order to free it would."""
-    copy = {"op": "keelring-copy", "key": old, "to": task.key, "stimulus_id": stimulus_id}
-    free = {"op": "free-keys", "keys": [old], "stimulus_id": stimulus_id}
-    return {worker.address: [dict(copy), dict(free)] for worker in task.who_has}
+    move = {"op": "keelring-move", "key": old, "to": task.key, "stimulus_id": stimulus_id}
+    return {worker.address: [dict(move)] for worker in task.who_has}
+
+
+def _move_spilled(worker: Worker, key: Key, to: Key, stimulus_id: str) -> None:
+    """Gives a value's file to the new key unread. Reading would stall the worker and fill it."""
+    # Dask learns of a key only with a value, so a placeholder stands in.
+    worker.update_data({to: None}, stimulus_id=stimulus_id)
+    del worker.data[to]
+    old, new = worker.state.tasks[key], worker.state.tasks[to]
+    worker.state.nbytes += old.nbytes - new.nbytes
+    new.nbytes, new.type = old.nbytes, old.type
+    cached, files = worker.data.slow, worker.data.slow.data
+    cached.cache.pop(key, None)
+    for table in files.d.filenames, files.weight_by_key, cached._last_updated:
+        table[to] = table.pop(key)
 
 
 def follow_renames(worker: Worker) -> None:
-    def copy(key: Key, to: Key, stimulus_id: str) -> None:
-        # The value may be gone, or be spilled to a file that cannot be read.
-        with contextlib.suppress(Exception):
-            worker.update_data({to: worker.data[key]}, stimulus_id=stimulus_id)
+    def move(key: Key, to: Key, stimulus_id: str) -> None:
+        values = {}
+        if isinstance(worker.data, SpillBuffer) and key in worker.data.disk:
+            _move_spilled(worker, key, to, stimulus_id)
+        else:
+            # The value may be gone, or be in another kind of store that cannot read it.
+            with contextlib.suppress(Exception):
+                values[to] = worker.data[key]
+        # If the value counted twice for a moment, Dask would spill others to make room.
+        worker.stream_handlers["free-keys"](keys=[key], stimulus_id=stimulus_id)
+        worker.update_data(values, stimulus_id=stimulus_id)
         if to not in worker.data:
             gone = {"op": "release-worker-data", "key": to, "stimulus_id": stimulus_id}
             worker.batched_send(gone)
@@ -87,4 +108,4 @@ def follow_renames(worker: Worker) -> None:
         start(key=key, who_has=who_has, stimulus_id=stimulus_id, **rest)
 
     start = worker.stream_handlers["compute-task"]
-    worker.stream_handlers.update({"keelring-copy": copy, "compute-task": compute})
+    worker.stream_handlers.update({"keelring-move": move, "compute-task": compute})
