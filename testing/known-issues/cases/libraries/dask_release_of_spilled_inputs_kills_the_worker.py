@@ -35,7 +35,9 @@ def test() -> tuple[bool, str]:
         line = [word for word in pool.workers[0].args if word != "--no-nanny"]
         line[line.index("--name") + 1] = "1"
         with open(pool.dir / "worker.log", "w") as log:
-            pool.spawn([*line, "--memory-limit", LIMIT], cwd=Path(__file__).parent, stderr=log, stdout=subprocess.DEVNULL)
+            pool.spawn(
+                [*line, "--memory-limit", LIMIT], cwd=Path(__file__).parent, stderr=log, stdout=subprocess.DEVNULL
+            )
         client.wait_for_workers(1)
         workers, parts = client.nthreads(), []
         for at in range(PARTS):

@@ -58,7 +58,10 @@ def test() -> tuple[bool, str]:
                 if (lots := set(job.result(60).lot)) != {batch}:
                     return True, f"batch {batch} has the rows of {lots}; {took}"
             except BaseException as error:
-                return True, f"batch {batch} ended with {error!r:.100}; {len(client.nthreads())} workers are left; {took}"
+                return (
+                    True,
+                    f"batch {batch} ended with {error!r:.100}; {len(client.nthreads())} workers are left; {took}",
+                )
         return False, f"each batch had its own rows after {events(client)}; {took}"
 
 
