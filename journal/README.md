@@ -477,6 +477,16 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A drain was refused for pairs that had been freed](bug-drain-was-refused-for-freed-pairs.md)
+- [A healthy client read its pool file unasked](bug-client-read-its-file-unasked.md)
+- [A new command made wardens of level 13 panic](bug-new-command-crashed-wardens-of-level-13.md)
+- [A relayed command was refused after a change of key](bug-relay-was-refused-after-a-change-of-key.md)
+- [Added wardens hid a cut-off majority from `warden remove`](bug-added-wardens-hid-a-cut-off-majority.md)
+- [After a short stall, an added server got the default lease](bug-added-server-got-the-defaults-after-a-stall.md)
+- [Notes go unread when the wardens reach different servers (open)](bug-notes-go-unread.md)
+- [Ordinary joins passed for a rollback](bug-joins-passed-for-a-rollback.md)
+- [Renaming Dask's spilled inputs killed or stalled their worker](bug-dask-rename-read-spilled-inputs.md)
+- [`key add` wrote a file that level 13 could not read](bug-key-add-locked-level-13-out.md)
 - [A job's `FileSystem.closeAll()` closed the overflow's client](bug-spark-job-closed-the-overflows-client.md)
 - [After an early clean-up, a running reader's result mixes two runs](bug-spark-running-reader-mixes-two-runs.md)
 - [An executor's own pause counted as a silent overflow path](bug-spark-pause-counted-as-a-silent-overflow.md)
