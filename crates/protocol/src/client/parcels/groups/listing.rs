@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 
-use super::roots::{Root, Roots, SeenParts, list_roots};
+use super::roots::{ListedParcel, Root, Roots, SeenParts, list_roots};
 use super::{Groups, Member};
 use crate::base::timing::{RECONNECT, SILENT_AFTER};
 use crate::client::cache::Refusal;
@@ -31,16 +31,6 @@ use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Map, Order, Reply, Request};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Instant, ServerSet, planted};
-
-/// A parcel that a group has.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[non_exhaustive]
-pub struct ListedParcel {
-    /// The key that it was sealed with.
-    pub key: Vec<u8>,
-    /// Its reference.
-    pub reference: ParcelRef,
-}
 
 /// The parcels that a group has now.
 #[derive(Debug, Default)]

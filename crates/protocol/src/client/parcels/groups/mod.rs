@@ -31,8 +31,9 @@ use crate::layout::{ClientId, GroupId};
 use crate::map::groups::Records;
 use crate::map::{Request, Wish};
 use clerk::Clerk;
-pub use listing::{ListedParcel, Listing};
+pub use listing::Listing;
 pub use member::Member;
+pub use roots::ListedParcel;
 pub(super) use roots::SeenParts;
 
 /// The most requests that a client has under way beside its clerk's. Each takes a connection.

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use super::ListedParcel;
 use crate::client::parcels::sessions::READS_MAX;
 use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{ParcelError, ParcelRef};
@@ -12,6 +11,16 @@ use crate::layout::{GroupId, GroupState, Link, Part, ShareWord, Slot, SlotState,
 use crate::map::groups::Share;
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, planted};
+
+/// A parcel that a group has.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[non_exhaustive]
+pub struct ListedParcel {
+    /// The key that it was sealed with.
+    pub key: Vec<u8>,
+    /// Its reference.
+    pub reference: ParcelRef,
+}
 
 #[derive(Clone)]
 pub(super) struct Root {
