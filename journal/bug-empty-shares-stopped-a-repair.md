@@ -31,3 +31,5 @@ Only the first of these has a test.
 **What is left.** A pool at level 13 keeps the fault until it is raised. So does the first way of entry 1243: a server has at most 65,534 places, which shares that do have parts can fill.
 
 **Tests.** The scenes `places/*` catch five planted bugs. The case `full_lists_of_groups_stop_a_repair` is now a guard.
+
+**What an independent test found.** A drain of 1,500 groups took the places of a running job between two of its batches. That job's puts then gave `TooManyGroups`, even after the drain had been called off. This is open, with the case `drain_takes_a_running_jobs_places`. We kept the fix, since the old bug lost pairs. Vacating only for a repair, and never for a drain, has not been tried.

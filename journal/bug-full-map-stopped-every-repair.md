@@ -26,3 +26,5 @@ A server may have missed the rise of the level. Whoever stores a packed copy the
 **What is left.** A pool at level 13 keeps the fault until it is raised. And 1,024 servers can all move only if, on average, a server's address and rack differ from those before in at most about 14 bytes. Numbered names and IP addresses do. With 42 random bytes each, about 480 servers can move. A pool that was already full of such names gains as little.
 
 **Tests.** Two tests in `crates/control/src/state/tests.rs` give every server of the largest pools a forwarding, and catch three planted bugs. The case `full_map_stops_every_repair` is now a guard. No test has an older release meet a packed copy.
+
+**What an independent test found.** A pool of 320 servers with long, unlike names could not add a removed server again after its upgrade, since the reservation counts as growth. This is open, with the case `upgraded_pool_cannot_take_a_server_back`. We kept the fix, since the old bug lost pairs.
