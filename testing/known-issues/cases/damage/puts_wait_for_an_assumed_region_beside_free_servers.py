@@ -1,7 +1,7 @@
 """Promise: the other servers keep serving during an outage. Only puts that need an unconfirmed server wait for it.
 
-Symptom: while the wardens are down, one region of three is moved, and served with `--assume-current`. About a third of a
-running job's puts time out, although the two other servers have room and the group's shares. They all succeed if the
+Symptom: while the wardens are down, one region of three is moved, and served with `--assume-current`. About a third of
+a running job's puts time out, although the two other servers have room and the group's shares. They all succeed if the
 node just stays down.
 
 Cause: the driver holds back seals there (`has_parts_to_move` in crates/protocol/src/client/driver/serve.rs), but

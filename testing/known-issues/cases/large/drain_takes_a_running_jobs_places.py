@@ -4,7 +4,8 @@ Symptom: a running job puts a batch, frees it, and puts the next. A larger serve
 loses its place on every other server between two batches, and all its puts give `TooManyGroups` from then on.
 
 Cause: `vacate_places` (leader/shares/vacating.rs) takes any share that is empty at that moment, even among the clients'
-places and even for a drain that cannot end anyway. `places_for` then counts the drain's places against the clients' limit.
+places and even for a drain that cannot end anyway. `places_for` then counts the drain's places against the clients'
+limit.
 
 `--control` leaves the drain out.
 """
@@ -45,7 +46,8 @@ def test(control: bool) -> tuple[bool, str]:
         outcomes.append(job.attempt("batch()"))
         say(outcomes[-1], [it["servers"] for it in pool.status()["groups"] if it["name"] == "running"])
     space, failed = job("client.space()"), [it for it in outcomes[10:] if it[0] != "ok"]
-    return bool(failed), f"with {space['free']} of {space['pages']} pages free, {len(failed)} of the last 6 batches failed: {failed[:1]}"
+    free = f"{space['free']} of {space['pages']} pages free"
+    return bool(failed), f"with {free}, {len(failed)} of the last 6 batches failed: {failed[:1]}"
 
 
 _pool.main(test)

@@ -3,8 +3,9 @@
 Symptom: a pool of 320 servers with long, unlike names does that at level 13. After `keelring upgrade` the removal still
 succeeds, but adding the same address fails with "the pool's map is full", and no limit is set that could be unset.
 
-Cause: `expect_room_for_repairs` (protocol/src/map/room.rs) refuses any growth of a map that is beyond the new bound, and
-a reservation counts as growth even if it is for a removed server's number and address. Removed entries keep their room.
+Cause: `expect_room_for_repairs` (protocol/src/map/room.rs) refuses any growth of a map that is beyond the new bound,
+and a reservation counts as growth even if it is for a removed server's number and address. Removed entries keep their
+room.
 
 `--control` leaves the upgrade out.
 """
