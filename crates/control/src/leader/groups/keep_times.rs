@@ -16,7 +16,7 @@ use keelring_protocol::council::{Deposed, within};
 use keelring_protocol::layout::{Copies, GroupId, GroupState, ServerState};
 use keelring_protocol::planted;
 
-/// So many of a group's shares are tried at once.
+/// So many of a group's shares are tried at once, and then so many other servers in turn.
 const TRIES: usize = 3;
 
 /// For how long each step may take. A distant server or a short pause must not make a group enter another server.
@@ -53,14 +53,17 @@ impl Leader {
                 && map.server_state(*at) == ServerState::Active
                 && self.post(*at).is_some()
         };
-        // The share stays for the group's life, and a close needs its server. So the group enters only one.
-        let Some(server) = map.members().find(is_other) else { return Ok(()) };
-        // The loss of one server with only pairs flags no group.
-        within(runtime, PATIENCE, Box::pin(self.enter(id, server, Copies::Two)))
-            .await
-            .transpose()?;
-        if let Some(&place) = shares().get(&server) {
-            within(runtime, PATIENCE, Box::pin(self.relabel((server, place), id, keep))).await;
+        for server in map.members().filter(is_other).take(TRIES) {
+            // The loss of one server with only pairs flags no group.
+            within(runtime, PATIENCE, Box::pin(self.enter(id, server, Copies::Two)))
+                .await
+                .transpose()?;
+            let Some(&place) = shares().get(&server) else { continue };
+            if within(runtime, PATIENCE, Box::pin(self.relabel((server, place), id, keep))).await
+                == Some(Ok(()))
+            {
+                break;
+            }
         }
         Ok(())
     }
