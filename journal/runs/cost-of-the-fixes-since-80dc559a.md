@@ -58,3 +58,33 @@ Release builds of 80dc559a and f50aaf87 ran in turn, three times each and with n
 | Free of 64 MiB | 4366/6819, 4754/7345, 4073/6276 | 4440/7131, 4381/7313, 4144/6217 |
 
 With one client, every new run was slower than every old one in puts and frees of 64 KiB and 1 MiB, by 6 to 17% in the median, and in reads of 1 MiB, by 16 to 19%, though the other two commands' reads of 1 MiB do not confirm that; nobody has traced the cause. Grabs, lists, and the puts and frees of many clients or of larger parcels stay within the spread of three runs, which is wide because the host held up the first and third old runs, and a gap of 5% in some reads of 64 MiB shows in only one command of three. Not measured were the time of a single return, faults, repairs, drains, an entirely dry pool, RDMA, several machines, Spark and Dask.
+
+## At level 14
+
+Release builds of 80dc559a and e83fbd6f ran in the same way. Our limit of 45 s cut `scarce` off in every run, so it has no figures.
+
+    scripts/workloads tidewell scarce --via c --seconds 8
+    target/release/keelring-lab parcels --copies | head -12
+
+| Each run, in order | 80dc559a | e83fbd6f |
+|---|---|---|
+| Seconds that the virtual cores waited for their host | 2, 3, 7 | 16, 16, 4 |
+| **`tidewell`, at 25.5 M pages a second** | | |
+| p99 of a grab, in us | 1.9, 1.8, 2.0 | 2.0, 2.0, 1.9 |
+| Missed, in percent | 0.032, 0.031, 0.034 | 0.036, 0.039, 0.029 |
+| Background cores | 3.0, 2.7, 2.9 | 3.0, 3.1, 2.8 |
+| **One client: one copy / two, median in us** | | |
+| Put of 64 KiB | 384/862, 425/920, 422/913 | 407/863, 408/871, 407/879 |
+| Read of 64 KiB | 172/191, 204/227, 208/233 | 196/211, 200/216, 186/204 |
+| Free of 64 KiB | 374/864, 413/917, 399/903 | 381/896, 402/893, 399/907 |
+| Put of 1 MiB | 2262/3822, 2479/3969, 2344/3731 | 2309/3676, 2333/3784, 2241/3757 |
+| Read of 1 MiB | 930/1141, 1090/1204, 967/1063 | 962/978, 1124/1177, 846/1026 |
+| Free of 1 MiB | 829/1806, 973/1931, 915/1782 | 867/1731, 936/1857, 853/1689 |
+| Put of 8 MiB | 7226/11170, 8079/11297, 5957/10094 | 7967/10857, 8864/11554, 4770/9953 |
+| Read of 8 MiB | 5553/5737, 5441/5632, 5187/5742 | 6409/5769, 5676/5465, 4872/5545 |
+| Free of 8 MiB | 1459/2758, 1538/2790, 1487/2605 | 1727/2825, 1619/3078, 1408/2956 |
+| Put of 64 MiB | 24269/35323, 27140/38472, 26945/35201 | 27573/34470, 29013/38174, 26783/37295 |
+| Read of 64 MiB | 24838/25072, 24403/30868, 23258/25747 | 24915/27153, 25211/26817, 23792/25350 |
+| Free of 64 MiB | 4139/7093, 4511/7452, 4515/6656 | 4515/7850, 5311/8401, 5237/8075 |
+
+The gap in puts and frees of 64 KiB and 1 MiB did not show again. Nothing was done about it, so we cannot say whether it was noise. Frees of 64 MiB are about 15% slower in the median, and those of 8 MiB about 8%, which nobody has traced. Nothing else was timed.
