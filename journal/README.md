@@ -477,6 +477,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A leaving Dask worker failed the readers of its overflow](bug-dask-leaving-worker-failed-a-reader.md)
 - [A drain was refused for pairs that had been freed](bug-drain-was-refused-for-freed-pairs.md)
 - [A healthy client read its pool file unasked](bug-client-read-its-file-unasked.md)
 - [A new command made wardens of level 13 panic](bug-new-command-crashed-wardens-of-level-13.md)

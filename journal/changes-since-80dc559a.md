@@ -118,3 +118,4 @@
 - Fixed: [A removed server's parcels gave `Busy` beside any silent server](bug-unrelated-outage-hid-a-loss.md)
 - Fixed: [A warden refused to start at its machine's secondary address](bug-warden-refused-a-secondary-address.md)
 - Fixed: [No command compared the wardens' keys with its own](bug-wardens-keys-were-never-compared.md)
+- Fixed: [A leaving Dask worker failed the readers of its overflow](bug-dask-leaving-worker-failed-a-reader.md)

@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 import rig
 from distributed import Client
+from distributed.shuffle._exceptions import P2PConsistencyError
 from rig import (
     ALL,
     META,
@@ -246,6 +247,29 @@ def test_a_death_with_overflow_repeats_no_other_workers_write(
             rig.remove(client, victim)
         assert ids(*client.futures_of(writes)) == ALL
         assert len(write.runs) - write.runs.count(victim) == PARTS
+
+
+def test_a_worker_that_has_left_the_run_fails_no_reader_of_its_overflow(
+    pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> None:
+        raise PoolFullError("the pool is full")
+
+    read_kept = Store.read_kept
+    refusals = [P2PConsistencyError("Scheduler is unaware of this worker")]
+
+    def refuse_once(store: Store, name: str, start: int, size: int) -> object:
+        try:
+            refusal = refusals.pop()
+        except IndexError:
+            return read_kept(store, name, start, size)
+        raise refusal
+
+    monkeypatch.setattr(Store, "_put_in_pool", refuse)
+    monkeypatch.setattr(Store, "read_kept", refuse_once)
+    with cluster(pool.pool_file, threads_per_worker=1) as client:
+        assert ids(*client.futures_of(mix(seeded()).persist())) == ALL
+    assert not refusals
 
 
 @pytest.mark.parametrize("source", [seeded, rig.drawn])

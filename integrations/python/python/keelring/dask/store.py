@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from distributed import Worker
 from distributed.shuffle._core import ShuffleRun
-from distributed.shuffle._exceptions import P2POutOfDiskError
+from distributed.shuffle._exceptions import P2PConsistencyError, P2POutOfDiskError
 from distributed.utils import sync
 
 import keelring
@@ -178,7 +178,11 @@ class Store:
 
     async def _fill(self, buffers: list[memoryview], worker: str, handler: str, spans: Any) -> None:
         read = getattr(self._worker.rpc(worker), handler)
-        reply = await read(id=self._run.id, run_id=self._run.run_id, spans=spans)
+        try:
+            reply = await read(id=self._run.id, run_id=self._run.run_id, spans=spans)
+        except P2PConsistencyError as error:
+            # A worker that the scheduler has given up still answers for a moment.
+            raise ConnectionError(f"{worker} has left this run of the shuffle") from error
         for buffer, data in zip(buffers, reply, strict=True):
             buffer[:] = data
 
