@@ -214,3 +214,11 @@ This cluster cost about 150 core-hours.
 **The trial gave no answer, so the patch is not in.** Both machines of clients were on slow hosts, and had started only a part of their clients when the cut began. No lease was lost with either build.
 The machine that was cut off dialled up to 12,000 times a second without the patch, and up to 6,500 with it, in one run each. The next trial must wait until every client holds its pages.
 The patch's unit test has not been run. A first draft took the end of any long attempt for a late timer, and would have thinned the knocks at paused servers on an idle machine. This cluster cost 6 core-hours.
+
+## The seventh question, written before the seventh cluster
+
+Many bugs have been fixed since the fifth table, and a client's dials are now bounded. One machine cannot show what that has done to the whole fleet.
+
+**Where does the time go now, at 95% held on 32 and on 400 servers, beside `--via nothing` on the same machines? Does a cut of 19 s on 400 servers still cost leases?**
+
+The cluster has the fifth's shape, since fewer machines of clients had no slack. The machines of clients join only once the servers are formatted.
