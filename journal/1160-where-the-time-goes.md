@@ -222,3 +222,35 @@ Many bugs have been fixed since the fifth table, and a client's dials are now bo
 **Where does the time go now, at 95% held on 32 and on 400 servers, beside `--via nothing` on the same machines? Does a cut of 19 s on 400 servers still cost leases?**
 
 The cluster has the fifth's shape, since fewer machines of clients had no slack. The machines of clients join only once the servers are formatted.
+
+## The sixth table
+
+**The fixes have not moved the time: the clients' machines are still busy with round trips. The cut no longer costs a lease.**
+This is 6a82d6e7, through C. The least round trip was 2 ms, and TLS was on for 400 servers. Each column is one run. Each machine summed up its own record, so no merge judged the promises.
+
+| | The limit: `--via nothing`, 12 s | 400 servers, 95%, 22 s | 400 servers, 82%, an eighth cut off for 19 of 42 s | 32 servers, 95%, started late, 25 s |
+|---|---|---|---|---|
+| **Missed, on all machines that were not cut off** | 0.0059% | **4.7%** | **0.40%** | **37%** |
+| Of those: slow, refused, dropped | 0.0059, 0, 0 | 0.19, 0.35, 4.2 | 0.074, 0.009, 0.31 | 0.12, 8.9, 28 |
+| Missed by such a machine: half; 90%; the last | 0.005; 0.010; 0.015% | 0.84; 7.9; 80% | 0.067; 0.13; 12% | 36; 56; 100% |
+| Machines under 0.1% | 62 of 62 | 0 of 64 | 47 of 56 | 0 of 64 |
+| A grab: typical; the slowest 1% | 0.03; 0.30 us | 0.18; 4.4 us | 0.06; 2.2 us | 0.07; 3.3 us |
+| The first grab after a wake-up, likewise | 0.32; 0.90 us | 4.1; 86 us | 4.6; 32 us | 2.4; 6,800 us |
+| Start and fill: half of the machines; 90%; the last | 1.5; 2.0; 3.4 s | 7.5; 12; 45 s | 6.9; 8.7; 21 s | 6.6; 23; 28 s |
+| Close, likewise | 0.6; 0.7; 0.8 s | 2.3; 3.1; 3.9 s | 2.9; 3.1; 3.6 s | most were stopped first |
+| A client's round trips a second; its connections | | 78; 13 | 28; 11 | 88; 21 |
+| The background's cores, of 512; its time for a round trip | | 150; 190 us | 59; 230 us | 117; 205 us |
+| Returns through the ring | | 20% | 97% | 54% |
+| The clients' machines: our programs; their system calls; tunnels; the host; idle | 9; 3; 2; 3; 84% | 33; 15; 19; 7; 26% | 22; 11; 13; 7; 47% | 29; 35; 17; 6; 13% |
+| The servers' machines, likewise | | 11; 11; 44; 5; 29% | 8; 7; 37; 4; 44% | 4; 8; 41; 6; 41% |
+| The wardens' machines, likewise | | 24; 7; 37; 2; 30% | 21; 7; 33; 2; 37% | 18; 6; 34; 1; 42% |
+
+No machine used its disk. Two machines left no record of the first run, which came before their hosts had backed their memory.
+
+- **The last machines were slower ones.** At 95% on 400 servers, the last had lost 30% of its cores to its host, and had not filled when the load began. The next was 91% busy without that excuse.
+- **No client reported a lost lease after the cut.** The wardens took pages only from brief clients whose closes had failed, and which had exited.
+- **Brief clients' closes fail under this load even without a fault,** on nearly every machine in the run at 95%.
+- **The run on 32 servers was spoiled, and shows a collapse.** Our command reached the machines 30 s late, so the fleet started and filled while its load was already due. It then stayed at 99 round trips a second, with only 85% held, until the run ended.
+  We killed most of that fleet before it had closed, and repeated the run a minute later. The pool was then still full, and its seats were taken, so the repeat measured nothing. We did not trace why those pages took so long.
+
+This cluster cost 116 core-hours.
