@@ -8,7 +8,7 @@
 
 **Fix.** A stop first asks whether the region's place can be held. If not, the node says so, goes on serving, and stops once the place is back. A blank region holds no stop up.
 
-**What is left.** A service manager kills the node when its patience ends. A region on a hugetlbfs cannot be written back.
+**What is left.** A service manager kills the node when its patience ends. A region on a hugetlbfs [needed another fix](bug-deleted-huge-region-was-lost.md).
 
 **Cost.** Whoever deletes a region's directory on purpose, before stopping its node, must now kill that node.
 

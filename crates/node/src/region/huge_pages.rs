@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::fstatfs;
 
 /// The size of a transparent huge page.
@@ -38,6 +38,17 @@ pub(crate) fn size_and_label(file: &File, len: u64, start: &[u8]) -> io::Result<
         io::Error::other(format!("{error}, so raise vm.nr_hugepages by {pages} and one more"))
     })?;
     map[..start.len()].copy_from_slice(start);
+    Ok(())
+}
+
+/// Writes within the length of a file that the caller has locked. On a hugetlbfs, only the pages of that range are reserved.
+pub(crate) fn write_at(file: &File, bytes: &[u8], at: u64) -> io::Result<()> {
+    let Some(page_len) = hugetlb_page_len(file) else { return file.write_all_at(bytes, at) };
+    let skipped = (at % page_len) as usize;
+    let len = (skipped + bytes.len()).next_multiple_of(page_len as usize);
+    // SAFETY: the caller has locked the file. The mapping reserves the pages, or else it fails.
+    let mut map = unsafe { MmapOptions::new().offset(at - at % page_len).len(len).map_mut(file) }?;
+    map[skipped..][..bytes.len()].copy_from_slice(bytes);
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
-use super::huge_pages::HUGE_PAGE_LEN;
+use super::huge_pages::{HUGE_PAGE_LEN, hugetlb_page_len, write_at};
 use super::identity::{self, IdentityFile, Label};
 use super::{Region, logout};
 use crate::Error;
@@ -133,10 +133,10 @@ impl Region {
         // On a full file system, the new identity file needs the room of these two.
         self.space.drop_ballast();
         self.identity_file.release();
-        self.space.file().write_all_at(&[0; identity::MAGIC.len()], 0)?;
+        write_at(self.space.file(), &[0; identity::MAGIC.len()], 0)?;
         successor.set_len(self.space.file().metadata()?.len())?;
-        move_contents(self.space.file(), |piece, at| successor.write_all_at(piece, at))?;
-        successor.write_all_at(&identity::MAGIC, 0)?;
+        move_contents(self.space.file(), |piece, at| write_at(&successor, piece, at))?;
+        write_at(&successor, &identity::MAGIC, 0)?;
         // If the old identity file still has its name, we hold its lock.
         _ = std::fs::remove_file(rescue.path.with_added_extension("witness"));
         self.vouch_for(&successor, &rescue.path)?;
@@ -184,16 +184,23 @@ fn move_contents(
     from: &File,
     mut write: impl FnMut(&[u8], u64) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut buffer, mut end) = (vec![0; HUGE_PAGE_LEN as usize], 0);
+    let huge_page_len = hugetlb_page_len(from);
+    let piece_len = huge_page_len.unwrap_or(HUGE_PAGE_LEN);
+    let (mut buffer, mut end) = (vec![0; piece_len as usize], 0);
     loop {
         let start = match seek(from, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => return Ok(()),
+            // A hugetlbfs has reserved a page for each hole, and the new file will need those.
+            Err(Errno::NXIO) => return huge_page_len.map_or(Ok(()), |_| from.set_len(0)),
             start => start?,
         };
         end = seek(from, SeekFrom::Hole(start))?;
         for at in (start..end).step_by(buffer.len()) {
-            let len = HUGE_PAGE_LEN.min(end - at);
+            let len = piece_len.min(end - at);
             from.read_exact_at(&mut buffer[..len as usize], at)?;
+            // It reports no holes either.
+            if huge_page_len.is_some() && buffer.iter().all(|&byte| byte == 0) {
+                continue;
+            }
             _ = fallocate(from, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, at, len);
             while let Err(error) = write(&buffer[..len as usize], at) {
                 if !matches!(
