@@ -12,7 +12,7 @@
 
 **Fix.** That timer is gone. As in the last release, a client reads its keys when it first meets a server, when it is refused or asked, and while it has an old key. It has one new cause: all its renewals are late, and it reaches no warden. It then takes only the list of wardens, since a mere restart of the pool must not make it take an old key. Only a regular file is read again.
 
-**What is open again.** A running client notices `tls = true` in its own file only once it has such a cause. `keelring key status` gives it one. The case is `running_client_ignores_its_demand_for_tls`. Likewise it notices a new key only then.
+**What was open again.** A running client noticed `tls = true` in its own file only once it had such a cause, until [a later fix](bug-client-ignored-its-demand-for-tls.md). It still notices a new key only then. `keelring key status` gives it such a cause.
 
 **What is left.** A client that has a cause can still take an outdated key, or hang on its file system.
 

@@ -12,6 +12,7 @@ use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
 use tokio::sync::oneshot;
 
+use super::file_watch::FileWatch;
 use super::{OsRuntime, machine, pleas};
 use crate::Pool;
 use crate::os::log_queue::relay_log;
@@ -25,34 +26,50 @@ const RELOAD_GAP: Duration = Duration::from_millis(500);
 /// thread then maps no memory, which the background thread must never do.
 const STACK_LEN: usize = 384 << 10;
 
+/// Why the pool file is read.
+#[derive(PartialEq, Eq)]
+enum Cause {
+    Asked,
+    OldKey,
+    Isolated,
+    Changed,
+}
+
 /// Reads the pool file's keys whenever the protocol calls for that, and each second while there is an old key, since
 /// nobody refuses a client that has both. A client that is cut off from everybody reads only the wardens, since its file
-/// may be older than its keys. Without such a cause, the file is left alone.
+/// may be older than its keys. For the same reason, a file that has merely changed counts only if it demands TLS.
+/// Without such a cause, the file is left alone.
 pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: Rc<pleas::Dialer>) {
     // Several clients may share one keyring, and each must show new keys to its own servers.
     let mut keys = shared.pool.load().keyring().keys();
+    let mut file = FileWatch::new(shared.pool.load().key_path().map(Into::into));
     while shared.pool.load().has_key_file() {
         let has_old_key = shared.pool.load().keyring().keys().old.is_some();
         let tick =
             pin!(async { if has_old_key { sleep(RELOAD_GAP).await } else { pending().await } });
-        let isolated = pin!(pleas.isolated.notified());
-        let (was_asked, is_isolated) =
-            match select(background.keys_wanted(), select(isolated, tick)).await {
-                Either::Left(_) => (true, false),
-                Either::Right((cause, _)) => (false, matches!(cause, Either::Left(_))),
-            };
-        let pool = shared.pool.load_full();
-        if is_isolated {
-            let read = move || Some(pool.read_again().ok()??.wardens);
-            if let Some(wardens) = on_a_thread(read).await {
-                pleas.listed.replace(wardens);
+        let cause = {
+            let (isolated, changed) = (pin!(pleas.isolated.notified()), pin!(file.changed()));
+            match select(select(background.keys_wanted(), isolated), select(tick, changed)).await {
+                Either::Left((Either::Left(_), _)) => Cause::Asked,
+                Either::Left((Either::Right(_), _)) => Cause::Isolated,
+                Either::Right((Either::Left(_), _)) => Cause::OldKey,
+                Either::Right((Either::Right(_), _)) => Cause::Changed,
             }
-        } else {
-            on_a_thread(move || take_keys(&pool)).await;
+        };
+        let pool = shared.pool.load_full();
+        match cause {
+            Cause::Asked | Cause::OldKey => _ = on_a_thread(move || take_keys(&pool)).await,
+            Cause::Changed => _ = on_a_thread(move || pool.reload_demand_for_tls().ok()).await,
+            Cause::Isolated => {
+                let read = move || Some(pool.read_again().ok()??.wardens);
+                if let Some(wardens) = on_a_thread(read).await {
+                    pleas.listed.replace(wardens);
+                }
+            }
         }
         let pool = shared.pool.load_full();
         let earlier = std::mem::replace(&mut keys, pool.keyring().keys());
-        if must_show(&pool, keys != earlier, was_asked) {
+        if must_show(&pool, keys != earlier, cause == Cause::Asked) {
             // Any other node will see the keys when we next connect.
             let show = async |server: usize| {
                 background.await_spare_dial().await;

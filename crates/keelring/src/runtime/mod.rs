@@ -3,6 +3,7 @@
 
 pub mod council;
 mod event_loop;
+mod file_watch;
 mod headroom;
 mod keys;
 mod listener;

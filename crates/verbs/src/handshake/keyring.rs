@@ -50,6 +50,11 @@ impl Keyring {
         MarkSecret(digest(&self.secret, b"secret", &key.0, &[]))
     }
 
+    /// Makes every later handshake demand TLS, and leaves the keys alone.
+    pub fn demand_tls(&self) {
+        self.keys.write().unwrap_or_else(PoisonError::into_inner).0.tls = Some(true);
+    }
+
     /// Makes every later handshake use these keys.
     pub fn replace(&self, keys: Keys) {
         let mut held = self.keys.write().unwrap_or_else(PoisonError::into_inner);

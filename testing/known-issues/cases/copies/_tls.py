@@ -13,7 +13,7 @@ ALL_PROTOCOLS = socket.htons(3)
 
 
 def demand_tls(connects_late: bool, is_asked: bool) -> tuple[bool, str]:
-    """Says whether a write is in the clear 5 s after the change."""
+    """Says whether a write is in the clear 5 s after the change. A client that nobody asks gets up to 30 s."""
     pool = Pool(servers=1, size="32MiB", flags=("--seats", 16))
     own, new = Path(pool.dir, "client.toml"), Path(pool.dir, "new.toml")
     pool.run("key", "for-jobs", own)
@@ -28,9 +28,12 @@ def demand_tls(connects_late: bool, is_asked: bool) -> tuple[bool, str]:
     new.rename(own)
     if is_asked:
         pool.run("key", "status")
-    run_for(5)
-    is_clear = is_written_in_the_clear((client or keelring.Client(own, timeout=10)).grab(1, timeout=10))
-    return is_clear, f"5 s after the change, a write was {'in the clear' if is_clear else 'encrypted'}"
+    for _ in range(1 if is_asked else 6):
+        run_for(5)
+        is_clear = is_written_in_the_clear((client or keelring.Client(own, timeout=10)).grab(1, timeout=10))
+        if not is_clear:
+            break
+    return is_clear, f"after the change, a write was {'in the clear' if is_clear else 'encrypted'}"
 
 
 def run_for(seconds: int) -> None:

@@ -1,7 +1,7 @@
 """Promise: either end can demand TLS (SECURITY.md).
 
-Symptom: a running client's pool file is changed to say `tls = true`. Its pages go on crossing the network in the clear
-until it has a cause to read that file. See journal/bug-client-read-its-file-unasked.md.
+Trigger: a running client's pool file is changed to say `tls = true`, and nobody asks the client to read it.
+See journal/bug-client-ignored-its-demand-for-tls.md.
 
 With --control the client connects after the change.
 """
