@@ -32,4 +32,4 @@ Only the first of these has a test.
 
 **Tests.** The scenes `places/*` catch five planted bugs. The case `full_lists_of_groups_stop_a_repair` is now a guard.
 
-**What an independent test found.** A drain of 1,500 groups took the places of a running job between two of its batches. That job's puts then gave `TooManyGroups`, even after the drain had been called off. This is open, with the case `drain_takes_a_running_jobs_places`. We kept the fix, since the old bug lost pairs. Vacating only for a repair, and never for a drain, has not been tried.
+**What an independent test found.** A drain of 1,500 groups took the places of a running job between two of its batches. That job's puts then gave `TooManyGroups`, even after the drain had been called off. So [only a repair takes places now](bug-drain-took-a-running-jobs-places.md).

@@ -21,6 +21,6 @@
 
 **Cost.** None.
 
-**What is left.** If `server rack` puts two earlier members into one rack during another rack's outage, the two dead servers still count as possible twins. The log has one flag, which does not say which rack is in doubt.
+**What was left.** If `server rack` put two earlier members into one rack during another rack's outage, the two dead servers still counted as possible twins. That needed [another fix](bug-one-change-of-racks-doubted-all.md).
 
 **Tests.** `repairs/new-rack-in-an-outage` and `repairs/beside-emptied-servers` fail on 80dc559a, and catch three planted bugs. `repairs/second-rack-after-a-new-one` checks that a real second loss is still reported.

@@ -16,7 +16,7 @@
 
 **The first version tied groups to too many servers.** An independent test showed that a pause of 0.3 s, or a round trip of 160 ms, made a group enter up to three servers. Its lists then failed beside two of those that were down. The leader now waits 0.9 s for each step. We also tried entering only one other server. A second test then lost the keep time again when that server was silent too, which `keep_time_is_lost_beside_two_silent_servers` now guards against.
 
-**What is left.** If neither the group's servers nor three others take the label, the join is confirmed without one. The empty share stays, so the group's close needs that server, as `join_ties_a_group_to_unused_servers` shows. We kept the fix, since the old bug lost parcels.
+**What is left.** If neither the group's servers nor three others take the label, the join is confirmed without one. The empty share stayed at first, and [tied the group to that server](bug-join-tied-a-group-to-another-server.md).
 
 **Cost.** A join that asks for more than the group was made with costs the leader two small READs on up to three servers, and a WRITE the first time. So does each join of a group that a rebuild or an upgrade has found. Other joins post nothing more.
 

@@ -40,6 +40,11 @@ pub fn run(args: Args) -> Result<()> {
     }
     if let Some(wait) = troubles.wait {
         eprintln!("warning: groups cannot be joined yet, since {wait}");
+    } else if admin::groups(&file).is_ok_and(|all| all.iter().any(|it| it.label.name.is_empty())) {
+        eprintln!(
+            "warning: no server has the names of some groups, so every new group counts as partly lost for up to \
+             seven days; once no job needs their parcels, run `keelring group end ''`"
+        );
     }
     say("the wardens' log is current");
     Ok(())

@@ -23,6 +23,7 @@ use keelring_protocol::map::groups::{
 };
 use keelring_protocol::map::{Command, Order};
 use keelring_protocol::{Branch, Connection, Event, Fault, planted};
+pub(super) use keep_times::Stopgaps;
 
 /// For how long one answer waits for a server's work. Its caller then asks again.
 pub(super) const PATIENCE: Duration = TICK.saturating_mul(2);

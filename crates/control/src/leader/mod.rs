@@ -80,6 +80,7 @@ pub struct Leader {
     /// The pages of each team, by server.
     team_counts: RefCell<BTreeMap<usize, teams::Count>>,
     grants: RefCell<grants::Grants>,
+    stopgaps: groups::Stopgaps,
     /// How many parcels of each group are known to lack a copy.
     lacking: RefCell<mover::Count>,
     /// How many bytes it has read for moves.
@@ -98,6 +99,7 @@ impl Leader {
             presence,
             team_counts,
             grants: RefCell::default(),
+            stopgaps: Default::default(),
             lacking: RefCell::default(),
             copied: Cell::default(),
             obstacle: RefCell::default(),

@@ -29,6 +29,7 @@ use keelring_protocol::connection::steps;
 use keelring_protocol::layout::{GroupId, GroupState, Layout};
 use keelring_protocol::map::groups::{Change, Found, Survey};
 use keelring_protocol::{Connection, Fault, Instant, planted};
+pub(super) use vacating::SHUTTING;
 
 /// How often the leader checks a server's shares. A deposed leader's late WRITE can spoil a label, and
 /// memory that has gone back unnoticed can bring a share back.
@@ -207,6 +208,7 @@ impl Leader {
                     self.change_groups(Change::Collected { server, groups }).await?;
                 }
             }
+            self.relieve_stopgaps(server).await;
             if self.now() >= vacate_at {
                 vacate_at = self.vacate_places(post).await?;
             }

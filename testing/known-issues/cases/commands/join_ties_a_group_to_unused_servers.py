@@ -1,12 +1,8 @@
 """Promise: during an outage the other servers keep serving, and calls on a group need only the servers of its parcels.
 
-Symptom: a group has one parcel, on server 0. A member joins with a longer keep time while that node is paused. Later
-servers 1 and 2 stop, which have never had a parcel of the group. The close gives `Unreachable`, and `keelring status`
-counts a lacking copy for a group without pairs. With `--slow`, no node is paused, but round trips take 160 ms, and the
-promise holds.
-
-Cause: the group enters another server to store that keep time, and the share stays for the group's life
-(crates/control/src/leader/groups/keep_times.rs).
+Trigger: a group has one parcel, on server 0. A member joins with a longer keep time while that node is paused. Later
+servers 1 and 2 stop, which have never had a parcel of the group. With `--slow`, no node is paused, but round trips take
+160 ms. See journal/bug-join-tied-a-group-to-another-server.md.
 
 Control: the second join asks for the same keep time.
 """

@@ -20,7 +20,7 @@ def test() -> tuple[bool, str]:
     if not CONTROL:
         pool.install_this_release()
         pool.must("upgrade")
-    job, names = Client(pool), [f"job{n}" for n in range(70)]
+    job, names = Client(pool), [f"job{n}" for n in range(76)]
     for name in names:
         job.must("put", job.must("join", name, 30_000), name, 1000, 1)
     job.end()
@@ -32,7 +32,7 @@ def test() -> tuple[bool, str]:
     pool.must("recover")
     job = Client(pool)
     empty = sum(name not in job.listing(job.must("join", name, 30_000), "survivors")[1] for name in names)
-    return empty > 0, f"after the recovery, {empty} of 70 groups list no survivor"
+    return empty > 0, f"after the recovery, {empty} of {len(names)} groups list no survivor"
 
 
 main(test)

@@ -1,10 +1,7 @@
 """Promise 7: a pair outlives any one declared rack. `PartlyLost` is for a second loss in another rack.
 
-Symptom: a rack of two servers dies. Meanwhile `keelring server rack` puts two other servers into one rack. When the
-operator removes the dead servers, the group becomes `PartlyLost`, although every parcel can be read.
-
-Cause: the log has one flag for pairs that may share a rack, which does not say which rack is in doubt
-(journal/bug-intact-groups-became-partly-lost.md).
+Trigger: a rack of two servers dies. Meanwhile `keelring server rack` puts two other servers into one rack. The operator
+then removes the dead servers. See journal/bug-one-change-of-racks-doubted-all.md.
 
 --control changes no rack.
 """

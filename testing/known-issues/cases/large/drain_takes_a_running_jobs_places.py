@@ -1,11 +1,7 @@
 """Promise: a drain moves parcels while jobs go on, and the places that it uses are kept apart from the clients'.
 
-Symptom: a running job puts a batch, frees it, and puts the next. A larger server with many groups is drained. The job
-loses its place on every other server between two batches, and all its puts give `TooManyGroups` from then on.
-
-Cause: `vacate_places` (leader/shares/vacating.rs) takes any share that is empty at that moment, even among the clients'
-places and even for a drain that cannot end anyway. `places_for` then counts the drain's places against the clients'
-limit.
+Trigger: a running job puts a batch, frees it, and puts the next. A larger server with many groups is drained, and the
+others have too few places for those. See journal/bug-drain-took-a-running-jobs-places.md.
 
 `--control` leaves the drain out.
 """

@@ -2,7 +2,7 @@
 //!
 //! Clients get a share only while the server has fewer than its `client_groups`. The other places are kept for repairs
 //! and drains, which need one for the indexes, and one for each group that has no share on the new copy's server.
-//! If those run out, empty shares [give theirs up](super::vacating).
+//! If those run out in a repair, empty shares [give theirs up](super::vacating).
 
 use std::cell::RefMut;
 use std::collections::BTreeSet;
@@ -22,15 +22,21 @@ fn waiting<'a>(post: &'a Post, groups: &Groups) -> RefMut<'a, BTreeSet<GroupId>>
 }
 
 impl Leader {
-    /// How many more free places the mover needs. The group of the indexes ends after a round that has moved nothing,
-    /// and the next round needs a place for it again.
+    /// How many more free places the repairs need. The group of the indexes ends after a round that has moved nothing,
+    /// and the next round needs a place for it again. A drain endangers no parcel by waiting, so it takes nobody's place.
     pub(super) fn places_lacking(&self, post: &Post) -> usize {
-        let server = post.conn.server;
+        let (server, lacking) = (post.conn.server, self.lacking.borrow());
+        let needs_repair =
+            |id: GroupId| lacking.get(&id).is_some() || planted!("drain-takes-a-place");
         self.read_groups(|groups| {
             let (waiting, indexes) = (waiting(post, groups), groups.named(INDEXES));
+            let repairs = waiting.iter().filter(|&&id| Some(id) != indexes && needs_repair(id));
+            let (repairs, awaits_index) =
+                (repairs.count(), indexes.is_some_and(|it| waiting.contains(&it)));
             let has_a_place = |id| groups.get(id).is_some_and(|it| it.shares.contains_key(&server));
-            let is_counted = indexes.is_some_and(|it| waiting.contains(&it) || has_a_place(it));
-            let wanted = waiting.len() + usize::from(!waiting.is_empty() && !is_counted);
+            let needs_index = repairs > 0 && !indexes.is_some_and(has_a_place)
+                || awaits_index && groups.living().any(|(id, _)| needs_repair(id));
+            let wanted = repairs + usize::from(needs_index);
             (groups.places_taken(server) + wanted).saturating_sub(post.conn.layout.groups as usize)
         })
     }

@@ -1,4 +1,4 @@
-//! Taking places from shares that have no part, while a repair or a drain lacks one. `testing/models/places.pml` checks this.
+//! Taking places from shares that have no part, while a repair lacks one, or once a stopgap has served. `testing/models/places.pml` checks this.
 //!
 //! | step | what the leader does | what a crash leaves |
 //! |---|---|---|
@@ -12,6 +12,7 @@
 //! anew. Steps 1 and 2 rest on the region alone, so a deposed leader may take them too. Step 3 makes its step 5 lose, so
 //! no share is opened while it is being struck off. Each survey takes the last three steps for the vacant places that it finds.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use keelring_protocol::map::groups::INDEXES;
 use keelring_protocol::{Connection, Fault, Instant, planted};
 
 /// The level from which sealers heed a shut share.
-const SHUTTING: Level = Level(14);
+pub(in crate::leader) const SHUTTING: Level = Level(14);
 
 /// The most places that are given up at once.
 const AT_ONCE: usize = 1024;
@@ -46,35 +47,52 @@ fn vacant(word: ShareWord) -> ShareWord {
 }
 
 impl Leader {
-    /// Gives up as many empty shares as the mover lacks places, and says when that may next be tried.
+    /// Gives up the stopgaps that are leaving, and as many empty shares as repairs lack places. Says when that may next be tried.
     pub(super) async fn vacate_places(&self, post: &Post) -> Result<Instant, Fault> {
         let (conn, began, lacking) = (&post.conn, self.now(), self.places_lacking(post));
-        if lacking == 0 || conn.level_in_use() < SHUTTING || planted!("empty-share-keeps-its-place")
+        let leaving = self.stopgaps.leaving(conn.server);
+        if lacking == 0 && leaving.is_empty()
+            || conn.level_in_use() < SHUTTING
+            || planted!("empty-share-keeps-its-place")
         {
             return Ok(began);
         }
-        // Only the first places are those that clients could get again.
-        let mut chosen = self.empty_places(conn).await?;
-        let chosen = chosen.split_off(chosen.len().saturating_sub(lacking.min(AT_ONCE)));
-        if !chosen.is_empty() {
-            let open = chosen.iter().filter(|at| at.word.state == GroupState::Live);
-            let shut = |at: &Place| at.change(conn, "share.shut", at.word.shut());
-            conn.cas_all(&Vec::from_iter(open.map(shut))).await?;
-
-            let numbers = BTreeSet::from_iter(chosen.iter().map(|at| at.number));
-            let mut empty = match planted!("shut-share-is-not-searched") {
-                true => read_places(conn).await?,
-                false => self.empty_places(conn).await?,
-            };
-            empty.retain(|at| {
-                numbers.contains(&at.number)
-                    && (at.word.is_shut || at.word.state == GroupState::Free)
+        let (mut chosen, mut others): (Vec<_>, Vec<_>) =
+            self.empty_places(conn).await?.into_iter().partition(|at| {
+                let holder = self.read_groups(|it| it.holder(conn.server, at.number));
+                holder.is_some_and(|it| leaving.contains(&it))
             });
-            let vacate = |at: &Place| at.change(conn, "share.vacate", vacant(at.word));
-            conn.cas_all(&Vec::from_iter(empty.iter().map(vacate))).await?;
-            self.free_vacant_places(conn, &read_places(conn).await?).await?;
+        // A running job may want its place again at any moment. And only the first places are those that clients could get again.
+        self.read_groups(|groups| {
+            let is_attended = |id| groups.get(id).is_some_and(|it| groups.present(it) > 0);
+            others.sort_by_cached_key(|at| (is_attended(at.word.group), Reverse(at.number)));
+        });
+        let more = lacking.min(AT_ONCE).saturating_sub(chosen.len());
+        chosen.extend(others.into_iter().take(more));
+        if !chosen.is_empty() {
+            self.vacate(conn, &chosen).await?;
         }
+        self.stopgaps.forget(conn.server, &leaving);
         Ok(self.now() + PAUSE.max(REST * (self.now() - began)))
+    }
+
+    /// Takes all five steps for those of these places that stay empty.
+    async fn vacate(&self, conn: &Connection, chosen: &[Place]) -> Result<(), Fault> {
+        let open = chosen.iter().filter(|at| at.word.state == GroupState::Live);
+        let shut = |at: &Place| at.change(conn, "share.shut", at.word.shut());
+        conn.cas_all(&Vec::from_iter(open.map(shut))).await?;
+
+        let numbers = BTreeSet::from_iter(chosen.iter().map(|at| at.number));
+        let mut empty = match planted!("shut-share-is-not-searched") {
+            true => read_places(conn).await?,
+            false => self.empty_places(conn).await?,
+        };
+        empty.retain(|at| {
+            numbers.contains(&at.number) && (at.word.is_shut || at.word.state == GroupState::Free)
+        });
+        let vacate = |at: &Place| at.change(conn, "share.vacate", vacant(at.word));
+        conn.cas_all(&Vec::from_iter(empty.iter().map(vacate))).await?;
+        self.free_vacant_places(conn, &read_places(conn).await?).await
     }
 
     /// The places of living groups that no slot has named after their words were read. A share stays if it has a repair's

@@ -58,6 +58,8 @@ impl Groups {
             Change::Uncover { server } => self.uncover(server),
             Change::SharesRack(group) => {
                 self.now.uncoverings += 1;
+                // The sealer may have missed a change of racks from before those on record.
+                self.moved.retain(|_| false);
                 self.living.update(group, |it| it.exposure.may_share_racks = true);
             }
             Change::EmptiedSince { server, format_id, drained, seen }

@@ -78,9 +78,18 @@ impl Exposure {
     }
 
     /// Hears that a server's parts are lost, and says whether any of them may have been the last copy.
-    pub(super) fn lose(&mut self, server: usize, map: &Map) -> bool {
+    /// Two servers of one rack are in doubt only if either `may_have_moved` there.
+    pub(super) fn lose(
+        &mut self,
+        server: usize,
+        map: &Map,
+        may_have_moved: impl Fn(usize) -> bool,
+    ) -> bool {
         let had_pairs = self.pairs.contains(&server) && !self.covered.contains(&server);
-        let may_be_twin = |&other: &usize| self.may_be_twins(server, other, map);
+        let may_be_twin = |&other: &usize| {
+            self.may_be_twins(server, other, map)
+                && (map.are_apart(server, other) || may_have_moved(server) || may_have_moved(other))
+        };
         let is_second = self.lost.iter().any(may_be_twin) && !planted!("second-loss-goes-unnoted");
         self.lost.extend(had_pairs.then_some(server));
         self.singles.contains(&server) || had_pairs && is_second

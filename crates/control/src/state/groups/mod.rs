@@ -73,6 +73,8 @@ pub struct Groups {
     now: Row<Progress>,
     /// A row for each client in each group, so that a join changes as little however many groups its client is in.
     memberships: Table<(u64, GroupId), ()>,
+    /// From level 14, the numbers whose racks have changed since no group's pairs could share a rack. Without a row, any may have.
+    moved: Table<usize, ()>,
     shortlists: shortlists::Shortlists,
 }
 
@@ -168,6 +170,7 @@ impl Groups {
         emptied,
         now,
         memberships,
+        moved,
     }
 
     /// The numbers of the tables from which something follows.

@@ -17,10 +17,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keelring_verbs::Level;
 use serde::{Deserialize, Serialize};
 
 use super::exposure::come_together;
-use super::{Found, GROUPS_MAX, Group, Groups, INDEXES, Left, Survey, millis};
+use super::{Found, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Survey, millis};
 use keelring_protocol::layout::{Copies, GroupId, GroupState, Label};
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
@@ -30,9 +31,6 @@ const GRACE: Duration = Duration::from_secs(3);
 
 /// The same once the wardens know that they have forgotten something.
 const LONG_GRACE: Duration = Duration::from_secs(30);
-
-/// The keep time of a group whose label is damaged too.
-const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
 
 /// A serial from a server counts modulo this, so that garbage leaves room above it.
 const SERIALS: u64 = 1 << 62;
@@ -50,9 +48,14 @@ pub(in crate::state) enum Trust {
     Proven,
 }
 
-/// What stands for a label that no server has shown.
+/// What stands for a label that no server has shown. The group's job may have asked for any keep time.
 fn unknown_label() -> Label {
-    Label { name: String::new(), owner: String::new(), keep: UNKNOWN_KEEP, born: 0 }
+    Label { name: String::new(), owner: String::new(), keep: KEEP_MAX, born: 0 }
+}
+
+/// The leader writes an unknown label to the servers too, before it has found the real one.
+fn is_known(label: &Label) -> bool {
+    !label.name.is_empty()
 }
 
 impl Groups {
@@ -81,13 +84,18 @@ impl Groups {
             let may_hide_shares = was_unsurveyed
                 && (self.now.trust != Trust::Proven || planted!("proven-log-is-doubted"));
             self.emptied.remove(&server);
+            let may_have_moved = |at| {
+                (self.moved.is_empty() || self.moved.contains_key(&at))
+                    && !planted!("moved-server-has-no-twin-in-its-rack")
+                    || planted!("one-move-doubts-every-rack")
+            };
             for (id, group) in
                 self.living.select(|it| may_hide_shares || it.shares.contains_key(&server))
             {
                 let is_unknown = may_hide_shares && group.label.born <= self.now.started_at;
                 let is_lost = !is_orderly && !was_empty || planted!("retired-is-lost");
                 if is_lost
-                    && (group.exposure.lose(server, before) || is_unknown)
+                    && (group.exposure.lose(server, before, may_have_moved) || is_unknown)
                     && !planted!("lost-share-goes-unnoted")
                 {
                     group.lost_on = Some(server);
@@ -120,6 +128,11 @@ impl Groups {
             Vec::from_iter(after.numbers().filter(|&at| before.rack(at) != after.rack(at)));
         if changed.is_empty() {
             return;
+        }
+        let is_first = !self.living.values().any(|it| it.exposure.may_share_racks);
+        if after.level() >= Level(14) && (is_first || !self.moved.is_empty()) {
+            self.moved.retain(|_| !is_first);
+            changed.iter().for_each(|&at| _ = self.moved.insert(at, ()));
         }
         // A sealer that has yet to hear of this may still open a share on either server.
         let unites_members = changed.iter().any(|&at| {
@@ -260,7 +273,7 @@ impl Groups {
             let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
             let takes_more = |copies| word.takes(copies) && !group.exposure.has(server, copies);
             word.state != GroupState::Live
-                || label.as_ref().is_some_and(says_more)
+                || label.as_ref().filter(|it| is_known(it)).is_some_and(says_more)
                 || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
         word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
@@ -328,7 +341,7 @@ impl Groups {
 
     /// Makes sure that a group is on record, with all that its label says.
     fn take_in(&mut self, id: GroupId, label: Option<Label>) {
-        match (self.living.get_mut(&id), label) {
+        match (self.living.get_mut(&id), label.filter(is_known)) {
             (None, label) => {
                 let label = label.unwrap_or_else(unknown_label);
                 self.outdo(label.born);

@@ -1,5 +1,6 @@
 use super::*;
 use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::layout::{Copies, ShareWord};
 use keelring_protocol::map::Map;
 
 fn attend(ticket: u64, stay: Stay, joins: Vec<(String, std::time::Duration)>) -> Change {
@@ -48,4 +49,37 @@ fn a_join_changes_as_few_bytes_however_many_groups_its_client_is_in() {
     };
     let bytes = Vec::from_iter((1..120).map(bytes_of_join));
     assert!(bytes[118] < bytes[1] + 20, "{bytes:?}");
+}
+
+/// A survey of this server that finds one share of group 5.
+fn find(groups: &mut Groups, server: usize, label: Option<Label>) {
+    let word = ShareWord::from_word(0).opened(GroupId(5), Copies::One);
+    let found = vec![Found { place: 0, word, label }];
+    groups.survey(Survey { server, format_id: 1, found, proven: Vec::new() });
+}
+
+#[test]
+fn a_group_without_a_label_lasts_for_the_longest_keep_time() {
+    let (mut groups, map) = (Groups::default(), Map::default());
+    find(&mut groups, 0, None);
+    let mut lives_after = |elapsed| {
+        for elapsed in [Duration::ZERO, elapsed] {
+            let tick = Tick { seen: groups.serial(), elapsed, ..Tick::default() };
+            groups.apply(Change::Tick(tick), &map, LEASE);
+        }
+        groups.get(GroupId(5)).is_some()
+    };
+    assert!(lives_after(KEEP_MAX - LEASE));
+    assert!(!lives_after(KEEP_MAX));
+}
+
+#[test]
+fn a_label_without_a_name_replaces_no_real_one() {
+    let mut groups = Groups::default();
+    find(&mut groups, 0, None);
+    let unknown = groups.living[&GroupId(5)].label.clone();
+    let real = Label { name: "job".into(), owner: "client".into(), keep: LEASE, born: 3 };
+    find(&mut groups, 1, Some(real.clone()));
+    find(&mut groups, 0, Some(unknown));
+    assert_eq!(groups.living[&GroupId(5)].label, real);
 }

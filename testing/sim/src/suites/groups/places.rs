@@ -43,6 +43,14 @@ scene!("places/repair-among-empty-shares", 0..16, |seed, traced| {
     })
 });
 
+// Nothing is in danger while a drain waits, so a running job keeps its places, although those are empty.
+play!(
+    "places/drain-among-empty-shares",
+    "3 servers, 8 slots, steady: drain 1;
+    9 times a:x% join 1h then a:x% seal 0 then drain 0 then wait 12s then a:x% free then remove 0 then add 0 then wait 2s;
+    a join 1h; a seal 0; drain 0; wait 20s; 9 times a:x% seal 2 then a:x% free"
+);
+
 // A member seals into the share once that is shut.
 scene!("places/seal-into-a-shut-share", 0..20, |seed, traced| {
     perform(FULL.into(), seed, traced, false, async move |stage| {

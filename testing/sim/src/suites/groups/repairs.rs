@@ -40,6 +40,20 @@ play!(
     abandon 0; wait 2s; & add 0 to [north|west]; wait 10s; [wait 0s|& rack 2 west]; wait 20s; abandon 1; a list"
 );
 
+// One rack of two dies, and two other servers come together meanwhile. No pair had both copies in the dead rack.
+play!(
+    "repairs/racks-unite-in-an-outage",
+    "5 servers, steady: rack 0,2 east; rack 1,3 west; rack 4 north; wait 1s; a join 1h; a pair 0,1; a pair 2,3; down 0,2 200s;
+    rack 4 west; [wait 0s|leader killed 1s]; wait 2s; abandon 0; abandon 2; wait 10s; a list"
+);
+
+// The same, but one of the dead servers has only just come into its twin's rack. That does take a pair.
+play!(
+    "repairs/twins-unite-in-an-outage",
+    "5 servers, steady: rack 0 east; rack 1,3 west; rack 2,4 north; wait 1s; a join 1h; a pair 0,2; a pair 1,4; risky; down 0,2 200s;
+    [rack 2 east; rack 4 west|rack 4 west; rack 2 east]; wait 2s; abandon 0; abandon 2; wait 10s; a doubts list"
+);
+
 // Two emptied servers are off. Two others are lost, the second after the repair of the first.
 play!(
     "repairs/beside-emptied-servers",

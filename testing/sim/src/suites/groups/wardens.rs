@@ -81,6 +81,11 @@ play!(
 play!("groups/keep-time-beside-a-silent-share", "3 servers, steady: a join 4s; a seal 0; [wait 0s|wardens saved]; [wait 0s|down 0 8s; wait 2s|freeze 0 8s];
     b join 1h; leader killed 9s; a exit; b exit; wardens restored 9s; wait 90s; c start; c join 4s; c list; c read");
 
+// The share that has stood in for the silent one goes, and the keep time is on a server at every moment.
+play!("groups/stopgap-leaves", "3 servers, steady: a join 4s; a seal 0; freeze 0 3s; b join 1h;
+    [wait 10s; down 1 20s; wait 3s; b within 3s close|wait 2s~5s; leader killed 9s; a exit; b exit; wardens restored 9s; wait 90s;
+    c start; c join 4s; c list; c read]; let N [#4]; wait 0s");
+
 // A group expires beside a silent server, which is surveyed first or last in a rebuild. The group stays ended.
 play!("groups/expiry-outlasts-a-rebuild", "3 servers, steady: a join 4s; a seal 0; a seal 1; a seal 2; a exit; wait 1s; down 2 20s; kept; wait 15s; holds 0 0;
     leader killed 3s; wardens restored 3s unattended; wait 4s; leader far 50ms from [0,1|2]; recover; wait 1s;
