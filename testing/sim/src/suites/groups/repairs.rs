@@ -51,7 +51,7 @@ play!(
 play!(
     "repairs/twins-unite-in-an-outage",
     "5 servers, steady: rack 0 east; rack 1,3 west; rack 2,4 north; wait 1s; a join 1h; a pair 0,2; a pair 1,4; risky; down 0,2 200s;
-    [rack 2 east; rack 4 west|rack 4 west; rack 2 east]; wait 2s; abandon 0; abandon 2; wait 10s; a doubts list"
+    [rack 2 east; rack 4 west|rack 4 west; rack 2 east]; wait 2s; abandon 0; abandon 2; wait 10s; a list"
 );
 
 // Two emptied servers are off. Two others are lost, the second after the repair of the first.
