@@ -8,6 +8,26 @@ import judge
 from cluster import Record
 
 
+def misjudged_seals(j: judge.Judge, put: Record) -> list[str]:
+    """Judges each failed seal alone, since another forgery could hide that it passes."""
+    plain = [f for f in j.faults if f["kind"] in ("begin", "born")]
+    outage = dict(kind="kill", hosts=["n0"], t0=put["t0"], t1=put["t1"])
+    wrong = []
+    for way, error, message, faults, due in (
+        ("writer", "InDoubtError", "", [outage], []),
+        ("pages", "InDoubtError", "", [outage], []),
+        ("writer", "InDoubtError", "", [], ["needless_busy"]),
+        ("put", "InDoubtError", "", [outage], ["odd_error"]),
+        ("many", "InDoubtError", "", [outage], ["odd_error"]),
+        ("writer", "LostError", "the seal was refused", [], []),
+        ("writer", "LostError", "the seal has not finished", [outage], ["odd_error"]),
+    ):
+        calls = [j.joins[put["c"], put["h"]], put | dict(way=way, r=error, msg=message, limit=None)]
+        if (found := [*judge.Judge(calls, plain + faults).broken]) != due:
+            wrong.append(f"{error} by way of {way} broke {found}, and not {due}")
+    return wrong
+
+
 def main(folder: str) -> int:
     calls, faults = judge.load(folder)
     j = judge.Judge(calls, faults)
@@ -68,4 +88,5 @@ def main(folder: str) -> int:
     spoiled = judge.Judge(sorted(calls, key=lambda c: c["t0"]), [f for f in faults if f["kind"] != "stall"])
     missed = [name for name in spoiled.judged if len(spoiled.broken[name]) <= len(j.broken[name])]
     print(f"{len(spoiled.judged) - len(missed)} of {len(spoiled.judged)} verdicts failed; missed: {missed}")
-    return int(bool(missed))
+    print(f"misjudged seals: {(wrong := misjudged_seals(j, put))}")
+    return int(bool(missed or wrong))

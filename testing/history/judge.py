@@ -16,6 +16,8 @@ from cluster import Record
 
 NEVER = float("inf")
 BUSY = ("BusyError", "UnreachableError")
+# The ways of a put that end with a seal. Only a seal is in doubt, or is refused after it has used its bytes up.
+SEALING = ("writer", "pages")
 OUTAGES = ("kill", "term", "pause", "drop", "reset", "wipe", "retired", "link", "amnesia")
 
 
@@ -170,7 +172,8 @@ class Judge:
                 "odd_error",
                 odd,
                 lambda: {
-                    "LostError": c.get("way") in ("writer", "pages"),
+                    "InDoubtError": c.get("way") in SEALING,
+                    "LostError": c.get("way") in SEALING and "the seal was refused" in c["msg"],
                     "EvictedError": self.evicted(c),
                     "LimitError": self.during("limit", t0 - 3, t1)
                     or self.during("limit", 0, t1)
@@ -182,7 +185,9 @@ class Judge:
                 }.get(r),
                 c,
             )
-            if r in BUSY and c["op"] != "grab" and (c.get("limit") or 0) > 1:
+            # A put that seals is several calls, so it has no limit of its own. Its seal has the client's timeout.
+            patience = self.cfg.get("timeout", 4) if r == "InDoubtError" else c.get("limit") or 0
+            if r in (*BUSY, "InDoubtError") and c["op"] != "grab" and patience > 1:
                 self.verdict(
                     "needless_busy",
                     True,
