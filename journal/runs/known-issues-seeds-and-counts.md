@@ -81,5 +81,4 @@ We ran 42 of them again, with two scripts on each core. `key_status_passes_while
 
 ## Tests that have failed once, unexplained
 
-- `late_replies::a_session_that_has_been_slow_is_not_traded_for_a_slower_handshake` got no answer to its first handshake, while other pools ran on the same machine. Twelve repeats passed. Its relay accepts only one connection on 127.0.0.1, so a stranger's dial would explain that.
 - Seed 141 of `homes/distant-comeback` took 1.01 s on a build whose leader posted a few more READs. The tree's build passes it, with little to spare.

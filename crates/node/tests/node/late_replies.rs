@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{join, select};
+use futures_util::future::select;
 use keelring_conformance::{Fixture, KEY, connect, load, run};
 use keelring_verbs::tcp::TcpFabric;
 use keelring_verbs::{Fabric, SILENCE_MAX};
@@ -26,7 +26,7 @@ fn survives(earlier: Duration, has_other: bool, accepts: bool) -> bool {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, listener) = (socket.local_addr().unwrap(), socket.listen(0).unwrap());
         let delay = Rc::new(Cell::new(Duration::ZERO));
-        let relay = async {
+        let relay = async || {
             let (mut requests, mut near) = listener.accept().await.unwrap().0.into_split();
             let far = TcpStream::connect(fixture.config.listen).await.unwrap();
             let ((mut replies, mut far), delay) = (far.into_split(), delay.clone());
@@ -40,7 +40,13 @@ fn survives(earlier: Duration, has_other: bool, accepts: bool) -> bool {
             });
         };
         let fabric = TcpFabric::new(address.to_string(), KEY);
-        let session = join(fabric.connect(), relay).await.0.unwrap();
+        // A client hangs up on a node that has only just started, and dials again.
+        let relaying = async {
+            loop {
+                relay().await;
+            }
+        };
+        let session = select(fabric.connect(), Box::pin(relaying)).await.factor_first().0.unwrap();
         // The kernel drops every SYN while this fills the listener's queue.
         let _plug = (!accepts).then(|| std::net::TcpStream::connect(address).unwrap());
         delay.set(earlier);
