@@ -8,10 +8,12 @@ import judge
 from cluster import Record
 
 
-def misjudged_seals(j: judge.Judge, put: Record) -> list[str]:
-    """Judges each failed seal alone, since another forgery could hide that it passes."""
+def misjudged_puts(j: judge.Judge, put: Record) -> list[str]:
+    """Judges each failed put alone, since another forgery could hide that it passes."""
     plain = [f for f in j.faults if f["kind"] in ("begin", "born")]
-    outage = dict(kind="kill", hosts=["n0"], t0=put["t0"], t1=put["t1"])
+    during = dict(hosts=["n0"], t0=put["t0"], t1=put["t1"])
+    outage, drain = during | dict(kind="kill"), during | dict(kind="drain")
+    eviction = during | dict(kind="evict", name=put["c"])
     wrong = []
     for way, error, message, faults, due in (
         ("writer", "InDoubtError", "", [outage], []),
@@ -21,8 +23,12 @@ def misjudged_seals(j: judge.Judge, put: Record) -> list[str]:
         ("many", "InDoubtError", "", [outage], ["odd_error"]),
         ("writer", "LostError", "the seal was refused", [], []),
         ("writer", "LostError", "the seal has not finished", [outage], ["odd_error"]),
+        ("writer", "ParcelGoneError", "is gone", [drain, eviction], []),
+        ("writer", "ParcelGoneError", "is gone", [drain], ["false_partly_lost"]),
+        ("writer", "ParcelGoneError", "is gone", [eviction], ["false_partly_lost"]),
+        ("put", "ParcelGoneError", "is gone", [drain, eviction], ["false_partly_lost"]),
     ):
-        calls = [j.joins[put["c"], put["h"]], put | dict(way=way, r=error, msg=message, limit=None)]
+        calls = [j.joins[put["c"], put["h"]], put | dict(way=way, one=True, r=error, msg=message, limit=None)]
         if (found := [*judge.Judge(calls, plain + faults).broken]) != due:
             wrong.append(f"{error} by way of {way} broke {found}, and not {due}")
     return wrong
@@ -88,5 +94,5 @@ def main(folder: str) -> int:
     spoiled = judge.Judge(sorted(calls, key=lambda c: c["t0"]), [f for f in faults if f["kind"] != "stall"])
     missed = [name for name in spoiled.judged if len(spoiled.broken[name]) <= len(j.broken[name])]
     print(f"{len(spoiled.judged) - len(missed)} of {len(spoiled.judged)} verdicts failed; missed: {missed}")
-    print(f"misjudged seals: {(wrong := misjudged_seals(j, put))}")
+    print(f"misjudged puts: {(wrong := misjudged_puts(j, put))}")
     return int(bool(missed or wrong))

@@ -373,6 +373,7 @@ class Judge:
                     c["r"] == "ParcelGoneError",
                     lambda: (
                         self.doubt(birth, c["t1"])
+                        or self.must_move_lost_bytes(c)
                         or (
                             self.double_loss(birth, c["t1"])
                             if c["g"].startswith("two")
@@ -382,6 +383,12 @@ class Judge:
                     j,
                     c,
                 )
+
+    def must_move_lost_bytes(self, c: Record) -> object:
+        """A `one_server` writer gives `Gone` if its server drains, and its lease there is lost."""
+        t0, t1 = c["t0"], c["t1"]
+        is_tied = c.get("way") == "writer" and c["one"] and "is gone" in c["msg"]
+        return is_tied and self.during("drain", t0, t1) and self.may_lose(c, t0, t1)
 
     def parcels(self) -> None:
         self.parcel = {}
