@@ -75,13 +75,13 @@ def test() -> tuple[bool, str]:
                 "-ec",
                 f"""
             ip link add name server type veth peer name client netns {machine.pid}
-            ip address add 10.77.0.1/24 dev server; ip link set server up
-            {inside} sh -ec 'ip address add 10.77.0.2/24 dev client; ip link set client up; ip link set lo up'
+            ip address add 10.91.0.1/24 dev server; ip link set server up
+            {inside} sh -ec 'ip address add 10.91.0.2/24 dev client; ip link set client up; ip link set lo up'
             {inside} sh -c 'echo 10000 19000 > /proc/sys/net/ipv4/ip_local_port_range'""",
             ],
             check=True,
         )
-        pool.at = ["10.77.0.1:7400"]
+        pool.at = ["10.91.0.1:7400"]
         os.remove(pool.file)
         pool.run("init", *(f"--warden={it}" for it in pool.warden_at), *pool.at, check=True)
         pool.start(("--seats", 64, "--lease-s", 30))

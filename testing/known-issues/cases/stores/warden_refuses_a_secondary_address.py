@@ -16,8 +16,8 @@ import _pool
 NETWORK = """
 ip link set lo up
 ip link add name card type veth peer name switch
-ip address add 10.77.0.2/24 dev card
-ip address add 10.77.0.3/24 dev card
+ip address add 10.91.0.2/24 dev card
+ip address add 10.91.0.3/24 dev card
 ip link set card up
 ip link set switch up
 echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind
@@ -26,10 +26,10 @@ echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind
 
 def test() -> tuple[bool, str]:
     subprocess.run(["sh", "-ec", NETWORK], check=True)
-    at = f"10.77.0.{2 if _pool.CONTROL else 3}:7420"
+    at = f"10.91.0.{2 if _pool.CONTROL else 3}:7420"
     with _pool.Pool(1, "32MiB") as pool:
         os.remove(pool.file)
-        pool.run("init", *(f"--warden={it}" for it in ("10.77.0.1:7420", at, "10.77.0.9:7420")), *pool.at, check=True)
+        pool.run("init", *(f"--warden={it}" for it in ("10.91.0.1:7420", at, "10.91.0.9:7420")), *pool.at, check=True)
         pool.node(0)
         failures = []
         for name, flags in ("plain", ()), ("listen", ("--listen", at)):
