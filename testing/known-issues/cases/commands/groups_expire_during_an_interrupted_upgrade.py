@@ -41,7 +41,8 @@ def test() -> tuple[bool, str]:
     for node, size in enumerate(("24GiB", "24GiB", "128MiB")):
         pool.stop(pool.nodes[node], how=signal.SIGTERM)
         pool.size = size
-        pool.start_node(node)
+        # Distance slows the large servers' conversion, so the crash is in time even if this script is held up.
+        pool.start_node(node, *(() if node == 2 else ("--latency-us", 60_000)))
     listing = pool.spawn("upgrade", *pool.warden_flags())
     listing.stdout.readline(), pool.stop(listing)
     for warden in pool.warden_at:
