@@ -47,7 +47,8 @@ fn a_paused_client_that_has_lost_its_lease_still_shows_its_old_key() {
     let both = file.with_file_name("both.toml");
     std::fs::copy(&file, &both).unwrap();
     let holder = Holder::new(&Pool::load(&both).unwrap(), "paused", 1);
-    succeeds(&file, "key status");
+    // Whoever has tried the new key before the node had read it needs a moment more.
+    until_it_succeeds(&file, "key status");
     holder.freeze();
     eventually(|| json(&file, "status")["clients"].as_array().unwrap().is_empty().then_some(()));
     succeeds(&file, "key retire");

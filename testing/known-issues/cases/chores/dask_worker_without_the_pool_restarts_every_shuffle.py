@@ -44,7 +44,7 @@ def test() -> tuple[bool, str]:
     pool.must("key", "for-jobs", idle / "jobs.toml")
     pool.must("key", "add")
     pool.must("key", "retire", "--wait-s", 30)
-    pool.must("key", "status")
+    pool.await_keys()
     pool.must("key", "for-jobs", fresh / "jobs.toml")
     if CONTROL:
         shutil.copy(fresh / "jobs.toml", idle / "jobs.toml")

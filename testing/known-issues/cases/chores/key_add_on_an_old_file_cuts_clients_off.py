@@ -26,7 +26,7 @@ def test() -> tuple[bool, str]:
     pool.must("key", "for-jobs", "retired.toml")
     pool.must("key", "add")
     pool.must("key", "retire", "--wait-s", 30)
-    pool.must("key", "status")
+    pool.await_keys()
     pool.must("key", "for-jobs", "jobs.toml")
     if CONTROL:
         shutil.copy(pool.file, pool.dir / "mine.toml")

@@ -20,7 +20,7 @@ from _pool import CONTROL, Client, Pool, main
 def test() -> tuple[bool, str]:
     pool = Pool(1)
     shutil.copy(pool.file, pool.dir / "mine.toml")
-    pool.must("key", "add"), pool.must("key", "retire", "--wait-s", 30), pool.must("key", "status")
+    pool.must("key", "add"), pool.must("key", "retire", "--wait-s", 30), pool.await_keys()
     pool.must("key", "for-jobs", "jobs.toml")
     job = Client(pool, file=pool.dir / "jobs.toml")
     ref = job.must("put", job.must("join", "nightly", 300), "part", 1000, 1)

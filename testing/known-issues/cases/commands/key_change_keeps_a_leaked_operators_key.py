@@ -14,7 +14,7 @@ from _pool import CONTROL, Pool, main
 def test() -> tuple[bool, str]:
     pool = Pool(3)
     leaked = next(it for it in pool.file.read_text().splitlines() if it.startswith("operator_key"))
-    pool.must("key", "add"), pool.must("key", "retire"), time.sleep(2), pool.must("key", "status")
+    pool.must("key", "add"), pool.must("key", "retire"), time.sleep(2), pool.await_keys()
     pool.must("key", "for-jobs", "jobs.toml")
     if not CONTROL:
         jobs = pool.dir / "jobs.toml"
