@@ -254,3 +254,9 @@ No machine used its disk. Two machines left no record of the first run, which ca
   We killed most of that fleet before it had closed, and repeated the run a minute later. The pool was then still full, and its seats were taken, so the repeat measured nothing. We did not trace why those pages took so long.
 
 This cluster cost 116 core-hours.
+
+## The eighth question, written before the eighth cluster
+
+A relay on one machine says that [repairs are now four times as fast](1430-where-a-repairs-time-goes.md). It has no tunnels, whose cost falls on the leader's machine.
+
+**Between machines, does a repair now use half of the links' rate, and restore 16 GiB within 60 s?** That needs six servers, three wardens and four machines that fill the pool.
