@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **What stays.** The test of a change of key in `changing.rs` still asks once, after it has copied the clients' file. There the nodes already have that file, and the single question is what it judges.
+
+**Tests.** Run by themselves, the old test and the new one each passed 70 times of 70. So the failure is rare, and its cause is inferred from the one message.
