@@ -306,7 +306,7 @@ impl Planner {
         if is_over_limit && demand.waiting > 0 {
             outlook.wake_after_returns = 0;
         }
-        outlook.is_dry = is_short || is_over_limit;
+        outlook.is_dry = is_short || self.are_quick_rings_dry(&window) || is_over_limit;
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.is_hungry =
             self.is_hungry(&review) && (now >= demand.takes_from || demand.waiting > 0);

@@ -223,3 +223,19 @@ fn a_grab_does_not_wait_for_a_slow_stocked_ring_while_a_near_one_has_a_batch() {
     client.review();
     assert!(client.quotas()[1] > 0 && client.takes() > client.quotas()[1]);
 }
+
+#[test]
+fn the_pages_of_a_slow_or_silent_server_are_no_reason_for_a_grab_to_wait() {
+    let is_dry = |change: fn(&mut Client)| {
+        let mut client = Client::hungry(DRY);
+        client.see(0, |ring| ring.depth = STOCKED);
+        change(&mut client);
+        client.review().is_dry
+    };
+    assert!(!is_dry(|_| {}));
+    assert!(is_dry(|client| client.stock(0).is_answering = false));
+    assert!(is_dry(|client| client.stock(0).refill_time = ms(80)));
+    assert!(!is_dry(|client| client.stock(1).is_answering = false), "another server has pages");
+    assert!(!is_dry(|client| (0..4).for_each(|at| client.stock(at).refill_time = ms(80))));
+    assert!(!is_dry(|client| (0..4).for_each(|at| client.stock(at).is_answering = false)));
+}
