@@ -4,7 +4,7 @@
 
 ## The problem
 
-In a second with a silent or slow server, [5.6 to 8.9% of the main job's grabs began late](1300-the-main-job-at-its-full-size.md), and none of Redis's.
+In a second with a silent or slow server, [5.6 to 8.9% of the main job's grabs began late](1300-the-main-job-at-full-size.md), and none of Redis's.
 
 We traced each late run of `main-job-small` at seed 702, and each review of its client. In second 5, one client in a burst had all the late grabs. Its eight threads spent 98% of a quarter of a second in waits, and fell up to 216 ms behind.
 Its seven healthy rings had no batch, or one. The silent server's last view showed 163.
@@ -31,7 +31,7 @@ All runs were through C on five cores of a busy machine, in turn, at seed 702. T
 
 The second option halved the fleet's reserves in that second, from 1.1 to 0.5% of the pool, but saved no miss beside the first. The last one won a point in one case and lost two in the other.
 
-**The rule turns late grabs into refusals.** The misses in all are within the noise of the old client's and of Redis's, and the old client's best run beat every new one. Before it, late grabs got pages that were returned after they were due.
+**The rule turns late grabs into refusals.** The misses in all are within the noise of the old client's and of Redis's, and beside the silent server the old client's best run beat every new one. Before it, late grabs got pages that were returned after they were due.
 
 ## What it costs
 
