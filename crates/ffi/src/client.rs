@@ -3,24 +3,25 @@
 use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelring::Pool;
+use keelring::parts::Reserves;
 
 use crate::args::{self, Versioned};
-use crate::hints::Hint;
 use crate::status::{Result, Status, call};
-use crate::table::{Table, Tables};
+use crate::table::Tables;
 use crate::{handle, message};
 
 /// A connection to a pool, for all the threads of a process. It has one background thread, which
 /// does not survive a fork(). In the child, every call on the client or its pages fails with
 /// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
-pub struct Client {
-    pub(crate) inner: keelring::Client,
-    /// The tables of the first servers in the pool file, closer at hand for the fast grab.
-    pub(crate) first_tables: [Option<&'static Table>; Tables::AT_HAND],
-    pub(crate) hint: Hint,
+pub struct Client(pub(crate) Reserves);
+
+/// What a [`Client`] belongs to.
+struct Owner {
+    inner: keelring::Client,
     tables: Arc<Tables>,
 }
 
@@ -31,7 +32,17 @@ impl Client {
     #[inline]
     pub(crate) unsafe fn open<'a>(client: *const Client) -> Result<&'a keelring::Client> {
         // SAFETY: the caller's promise.
-        Ok(&unsafe { args::not_null(client, "client")?.as_ref() }.inner)
+        Ok(unsafe { &(*Client::owner(client)?).inner })
+    }
+
+    /// # Safety
+    ///
+    /// `client` is null, or came from `keelring_connect` and is open.
+    #[inline]
+    unsafe fn owner(client: *const Client) -> Result<*mut Owner> {
+        const { assert!(size_of::<Client>() == size_of::<Reserves>()) };
+        // SAFETY: the caller's promise. As `Client` is no larger than its one field, that field begins it.
+        Ok(unsafe { args::not_null(client, "client")?.as_ref() }.0.owner().load(Relaxed).cast())
     }
 }
 
@@ -130,12 +141,14 @@ pub unsafe extern "C" fn keelring_connect(
         let tables = Arc::new(Tables::new(pool.servers.len()).ok_or_else(handle::no_memory)?);
         let prepared = tables.clone();
         chosen.on_refill = Some(Arc::new(move |lease, pages| {
-            prepared.prepare(lease, pages.iter().map(|page| page.position()))
+            prepared.prepare(lease, pages.iter().map(|page| [page.index(), page.position()]))
         }));
         message::prepare();
-        let (inner, first_tables) = (keelring::Client::connect(&pool, chosen)?, tables.taken());
-        let hint = Hint::default();
-        client.write(Box::into_raw(Box::new(Client { inner, first_tables, hint, tables })));
+        let inner = keelring::Client::connect(&pool, chosen)?;
+        let owner = Box::into_raw(Box::new(Owner { inner, tables }));
+        let reserves = (*owner).inner.reserves();
+        reserves.owner().store(owner.cast(), Relaxed);
+        client.write(std::ptr::from_ref(reserves).cast_mut().cast());
         Ok(())
     })
 }
@@ -163,8 +176,7 @@ fn start_logging() {
 pub unsafe extern "C" fn keelring_close(client: *mut Client) -> Status {
     call(|| {
         // SAFETY: the header's rules for pointers.
-        let client = unsafe { Box::from_raw(args::not_null(client, "client")?.as_ptr()) };
-        let Client { inner: client, tables, .. } = *client;
+        let Owner { inner: client, tables } = *unsafe { Box::from_raw(Client::owner(client)?) };
         if client.is_inherited() {
             // A thread of the parent may have been changing them at the fork.
             std::mem::forget(tables);

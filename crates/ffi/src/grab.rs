@@ -1,23 +1,31 @@
 //! The C calls that grab pages.
 
-use std::ptr::{NonNull, from_ref};
+use std::hint::cold_path;
+use std::mem::MaybeUninit;
+use std::ptr::NonNull;
 use std::time::Duration;
 
-use keelring::Page;
 use keelring::parts::prefetch;
 
-use crate::handle::{Handle, held_before_others, table_for};
+use crate::handle::{Handle, table_for};
 use crate::status::{Result, Status, call, call_briefly};
+use crate::table::SERIAL_BIT;
 use crate::{Client, args};
 
-/// About one grab in so many brings the client's hint up to date.
-const HINT_PERIOD: u32 = 64;
+// A thread that has just woken walks the page tables for each page of code. So the fast grabs share a section,
+// which begins a page.
+std::arch::global_asm!(
+    ".pushsection .text.keelring_grabs, \"ax\", %progbits",
+    ".balign 4096",
+    ".popsection"
+);
 
 /// Grabs a page, within the deadline in the options. Its bytes read as zeros until written.
 ///
 /// After a lease is lost, one call fails with KEELRING_LEASE_LOST before any further page of that
 /// server is given out.
 #[unsafe(no_mangle)]
+#[unsafe(link_section = ".text.keelring_grabs")]
 pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle) -> Status {
     // SAFETY: the header's rules for pointers.
     call_briefly(|| unsafe { grab_one(client, None, page) })
@@ -25,6 +33,7 @@ pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle)
 
 /// Grabs a page, within `deadline_us`.
 #[unsafe(no_mangle)]
+#[unsafe(link_section = ".text.keelring_grabs")]
 pub unsafe extern "C" fn keelring_grab_within(
     client: *const Client,
     deadline_us: u64,
@@ -37,6 +46,7 @@ pub unsafe extern "C" fn keelring_grab_within(
 /// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused
 /// after a race with other threads may have overwritten it. It leaves no new handle there.
 #[unsafe(no_mangle)]
+#[unsafe(link_section = ".text.keelring_grabs")]
 pub unsafe extern "C" fn keelring_grab_exact(
     client: *const Client,
     deadline_us: u64,
@@ -44,14 +54,11 @@ pub unsafe extern "C" fn keelring_grab_exact(
     count: usize,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe {
-        let client = args::not_null(client, "client")?.as_ref();
-        let out = args::array(pages, count, "pages")?;
-        if client.inner.try_grab_all(&mut *Handle::room(out)) {
-            return Handle::issue_all(out, &client.first_tables);
-        }
-        grab_array(&client.inner, count, deadline_us, out).map(drop)
-    })
+    unsafe {
+        let mut is_done = true;
+        let status = call_briefly(|| try_grab_all(client, pages, count).map(|has| is_done = has));
+        if is_done { status } else { grab_all_slowly(client, deadline_us, pages, count) }
+    }
 }
 
 /// Grabs as many of `count` pages as are at hand, and says how many in `got`. It waits only if
@@ -82,60 +89,92 @@ pub unsafe extern "C" fn keelring_grab_up_to(
 unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Handle) -> Result {
     // SAFETY: the caller's promise, throughout.
     unsafe {
-        let mut page = None;
-        if let Some(Client { inner, first_tables, hint, .. }) = client.as_ref()
+        if let Some(Client(reserves)) = client.as_ref()
             && !out.is_null()
         {
             prefetch(out.addr());
-            hint.prefetch();
-            if let Some(grabbed) = inner.try_grab() {
-                if let Some(&Some(table)) = first_tables.get(grabbed.server())
-                    && let Some(word) = table.early_word(grabbed.position())
-                    && let Some(generation) = held_before_others(word)
-                {
-                    let [word, key] = [from_ref(word).addr(), from_ref(&table.key).addr()];
-                    [64, 128, 192].iter().for_each(|ahead| prefetch(word + ahead));
-                    if grabbed.position().is_multiple_of(HINT_PERIOD) {
-                        hint.note(inner.likely_addresses(), [word, key]);
-                    }
-                    let key = table.key.of(grabbed.lease().to_raw());
-                    out.write(Handle::new(key, grabbed, generation));
-                    return Ok(());
+            if let Some((page, serial)) = reserves.try_grab() {
+                if serial == 0 {
+                    return Err(Handle::abandon_tagged(&mut [Handle::tagged(page, 0)]));
                 }
-                page = Some(grabbed);
+                out.write(Handle::tagged(page, serial));
+                return Ok(());
             }
         }
-        finish_grab(client, deadline_us, out, page)
+        grab_one_slowly(client, deadline_us, out)
     }
 }
 
-/// Does what a warm grab has left undone.
-///
 /// # Safety
 ///
 /// The header's rules for pointers.
 #[cold]
 #[inline(never)]
-unsafe fn finish_grab(
+unsafe fn grab_one_slowly(
     client: *const Client,
     deadline_us: Option<u64>,
     out: *mut Handle,
-    page: Option<Page>,
 ) -> Result {
-    let (client, out) = (args::not_null(client, "client")?, args::not_null(out, "page")?);
     // SAFETY: the caller's promise.
-    let client = unsafe { client.as_ref() };
-    let page = match (page, deadline_us) {
-        (Some(page), _) => page,
-        (None, Some(deadline_us)) => {
-            client.inner.grab_within(Duration::from_micros(deadline_us))?
-        }
-        (None, None) => client.inner.grab()?,
+    let (client, out) = (unsafe { Client::open(client)? }, args::not_null(out, "page")?);
+    let page = match deadline_us {
+        Some(deadline_us) => client.grab_within(Duration::from_micros(deadline_us))?,
+        None => client.grab()?,
     };
     let table = table_for(page.lease());
     // SAFETY: the caller's promise.
     unsafe { out.write(Handle::issue(page, table)?) };
     Ok(())
+}
+
+/// Copies finished handles out of a reserve and then claims their pages, unless that reserve has too few.
+///
+/// # Safety
+///
+/// The header's rules for pointers.
+#[inline(always)]
+unsafe fn try_grab_all(client: *const Client, pages: *mut Handle, count: usize) -> Result<bool> {
+    // SAFETY: the caller's promise, throughout. A grab that succeeds has filled every place.
+    unsafe {
+        let Client(reserves) = args::not_null(client, "client")?.as_ref();
+        let mut out = args::array(pages, count, "pages")?;
+        let places = std::slice::from_raw_parts_mut(out.as_ptr().cast(), count);
+        let (mut has_copied, mut serials) = (false, SERIAL_BIT);
+        let has_grabbed = reserves.try_grab_all(places, |page, serial| {
+            (has_copied, serials) = (true, serials & serial);
+            MaybeUninit::new(Handle::tagged(page, serial))
+        });
+        if !has_grabbed && has_copied {
+            cold_path();
+            // These handles are good, but their pages are not the caller's.
+            places.fill(MaybeUninit::new(Handle::default()));
+        } else if has_grabbed && serials == 0 {
+            cold_path();
+            // The zero may have been in a copy that lost a race.
+            if out.as_ref().iter().any(|handle| handle.serial == 0) {
+                return Err(Handle::abandon_tagged(out.as_mut()));
+            }
+        }
+        Ok(has_grabbed)
+    }
+}
+
+/// # Safety
+///
+/// The header's rules for pointers.
+#[cold]
+#[inline(never)]
+unsafe fn grab_all_slowly(
+    client: *const Client,
+    deadline_us: u64,
+    pages: *mut Handle,
+    count: usize,
+) -> Status {
+    // SAFETY: the caller's promise.
+    call(|| unsafe {
+        let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
+        grab_array(client, count, deadline_us, pages).map(drop)
+    })
 }
 
 /// Grabs at least `least` pages, and at most as many as `out` has room for. A page is smaller than
@@ -160,6 +199,6 @@ unsafe fn grab_array(
         if count > least {
             pages.copy_to(Handle::room(first(count)).cast(), count);
         }
-        Handle::issue_all(first(count), &[]).map(|()| count)
+        Handle::issue_all(first(count)).map(|()| count)
     }
 }

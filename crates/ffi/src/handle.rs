@@ -3,7 +3,7 @@
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ptr::{NonNull, from_ref, slice_from_raw_parts_mut};
 
-use keelring::parts::{looking_ahead, return_if};
+use keelring::parts::{PageName, looking_ahead, return_if};
 use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
@@ -47,13 +47,12 @@ impl Handle {
     }
 
     /// Fills `out` with the handles of the pages in its [room](Self::room), or returns them all.
-    /// Some servers' tables may be `at_hand`.
     ///
     /// # Safety
     ///
     /// `out` is valid for writes, and its room is full of pages, which the caller gives up.
     #[inline(always)]
-    pub(crate) unsafe fn issue_all(out: NonNull<[Handle]>, at_hand: &[Option<&Table>]) -> Result {
+    pub(crate) unsafe fn issue_all(out: NonNull<[Handle]>) -> Result {
         let (mut at, count) = (0, out.len());
         let (pages, out) = (Handle::room(out).cast::<Page>(), out.as_ptr().cast::<Handle>());
         // SAFETY: the caller's promise. Handle `n` covers no page after page `n`, which is read
@@ -61,8 +60,7 @@ impl Handle {
         unsafe {
             while at < count {
                 let lease = (*pages.add(at)).lease();
-                let table = at_hand.get(lease.server()).copied().flatten();
-                let table = table.unwrap_or_else(|| table_for(lease));
+                let table = table_for(lease);
                 let (key, words) = (table.key.of(lease.to_raw()), table.early_words());
                 while at < count && (*pages.add(at)).lease() == lease {
                     let entry = (*pages.add(at)).position();
@@ -96,11 +94,36 @@ impl Handle {
 
     /// The handle of a page whose word has this generation.
     #[inline(always)]
-    pub(crate) fn new(key: LeaseKey, page: Page, generation: u32) -> Handle {
+    fn new(key: LeaseKey, page: Page, generation: u32) -> Handle {
         let page = ManuallyDrop::new(page);
         let [lease, index, entry] = [page.lease().to_raw(), page.index(), page.position()];
         let serial = key.serial([index, entry], generation);
         Handle { server: page.server() as u32, index, lease, entry, serial }
+    }
+
+    /// The handle of a page that has left a reserve, where its serial number was its tag.
+    #[inline(always)]
+    pub(crate) fn tagged(page: PageName, serial: u32) -> Handle {
+        let (lease, index, entry) = (page.lease(), page.index(), page.position());
+        Handle { server: lease.server() as u32, index, lease: lease.to_raw(), entry, serial }
+    }
+
+    /// Returns the pages of a fast grab if one has no serial number, because its table had no memory for it.
+    ///
+    /// # Safety
+    ///
+    /// The handles are [tagged](Self::tagged) ones of pages that the caller has just grabbed.
+    #[cold]
+    #[inline(never)]
+    pub(crate) unsafe fn abandon_tagged(handles: &mut [Handle]) -> Failure {
+        for handle in handles.iter_mut().map(std::mem::take) {
+            match handle.serial {
+                // SAFETY: the caller's promise.
+                0 => drop(unsafe { Page::from_raw(handle.raw()) }),
+                _ => _ = handle.give_back(),
+            }
+        }
+        no_memory()
     }
 
     /// Spends the handle, and returns its page.
@@ -241,7 +264,7 @@ pub(crate) fn no_memory() -> Failure {
 
 /// The generation of a grabbed page's word. Positions rise, so the next grabs' words follow this one.
 #[inline(always)]
-pub(crate) fn held_before_others(word: &Word) -> Option<u32> {
+fn held_before_others(word: &Word) -> Option<u32> {
     keelring::parts::prefetch(from_ref(word).addr() + 256);
     word.held()
 }

@@ -14,7 +14,6 @@ mod args;
 mod client;
 mod grab;
 mod handle;
-mod hints;
 mod message;
 mod parcels;
 mod queue;

@@ -136,7 +136,7 @@ pub(crate) fn call(body: impl FnOnce() -> Result) -> Status {
     status
 }
 
-/// The same for one page's grab or return, which has no cancellation point.
+/// The same for a body that has no cancellation point, such as a fast grab or a return.
 #[inline(always)]
 pub(crate) fn call_briefly(body: impl FnOnce() -> Result) -> Status {
     match catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| Err(bug(panic))) {

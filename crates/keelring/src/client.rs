@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::MaybeUninit;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -15,10 +15,10 @@ use smallvec::SmallVec;
 use crate::calls::Work;
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::keeper::Keeper;
-use crate::os::clock::CycleCounter;
 use crate::os::log_queue::relay_log;
 use crate::os::platform::{Os, block_on};
 use crate::os::{clock, fork};
+use crate::reserves::Reserves;
 use crate::shared::Shared;
 use crate::sinks::{SliceSink, VecSink};
 use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, runtime};
@@ -31,9 +31,8 @@ use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, runtime
 pub struct Client {
     /// The client's number in this process.
     number: usize,
-    /// The cache in `shared` and its cycle counter, closer at hand for the fast path.
+    /// The cache in `shared`, closer at hand for the fast path.
     cache: Arc<Cache<Os>>,
-    cycles: CycleCounter,
     shared: Arc<Shared>,
     pub(crate) keeper: Arc<Keeper>,
     deadline: Duration,
@@ -92,9 +91,9 @@ impl Client {
                 .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
+        cache.is_counter_trusted.store(cache.platform().cycles.is_trusted, Relaxed);
         let mut client = Client {
             number,
-            cycles: cache.platform().cycles,
             cache,
             shared: shared.clone(),
             keeper: Arc::default(),
@@ -170,28 +169,15 @@ impl Client {
     /// Fails as [`grab`](Self::grab) does.
     #[inline(always)]
     pub fn grab_within(&self, deadline: Duration) -> Result<Page> {
-        self.try_grab().map_or_else(|| self.grab_one_slowly(deadline), Ok)
+        let grabbed = self.reserves().try_grab();
+        grabbed.map_or_else(|| self.grab_one_slowly(deadline), |(page, _)| Ok(Page(page)))
     }
 
-    /// The fast path of a grab, for the C library. It fails in a forked child.
+    /// The fast path of a grab, for the C library. It stays at one address until the client is dropped.
     #[doc(hidden)]
     #[inline(always)]
-    pub fn try_grab(&self) -> Option<Page> {
-        self.cache.try_grab_with(|| self.cycles.cycles()).map(Page)
-    }
-
-    /// The addresses that the calling thread's next grab is likely to read, for the C library.
-    #[doc(hidden)]
-    #[inline(always)]
-    pub fn likely_addresses(&self) -> [usize; 5] {
-        self.cache.likely_addresses()
-    }
-
-    /// Fills all the places if that needs no search, and says whether it has.
-    #[doc(hidden)]
-    #[inline(always)]
-    pub fn try_grab_all(&self, into: &mut [MaybeUninit<Page>]) -> bool {
-        self.cache.try_grab_all(|| self.cycles.cycles(), into, |page| MaybeUninit::new(Page(page)))
+    pub fn reserves(&self) -> &Reserves {
+        Reserves::of(&self.cache)
     }
 
     #[cold]
@@ -261,7 +247,9 @@ impl Client {
     /// # Ok::<(), keelring::Error>(())
     /// ```
     pub fn grab_exact(&self, count: usize, deadline: Duration, into: &mut Vec<Page>) -> Result<()> {
-        if into.spare_capacity_mut().get_mut(..count).is_some_and(|room| self.try_grab_all(room)) {
+        if let Some(room) = into.spare_capacity_mut().get_mut(..count)
+            && self.reserves().try_grab_all(room, |page, _| MaybeUninit::new(Page(page)))
+        {
             // SAFETY: the grab has filled that many places.
             unsafe { into.set_len(into.len() + count) };
             return Ok(());

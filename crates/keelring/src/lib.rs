@@ -52,6 +52,7 @@ mod options;
 mod os;
 mod page;
 mod pool;
+mod reserves;
 mod runtime;
 mod shared;
 mod sinks;
@@ -99,6 +100,7 @@ pub mod parts {
         page::check_lease,
         page::check_renewed,
         page::return_if,
+        reserves::Reserves,
         runtime::outrank_workers,
     };
     #[cfg(feature = "testing")]
@@ -106,5 +108,6 @@ pub mod parts {
         os::clock::CycleCounter, os::platform::block_on, os::registry::spend_lease_ids,
         os::sync::EventCount,
     };
+    pub use keelring_protocol::client::cache::Handle as PageName;
     pub use keelring_verbs::is_own_address;
 }

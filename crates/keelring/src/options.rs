@@ -26,7 +26,7 @@ pub type PleaIntercept =
     std::sync::Arc<dyn Fn(Rc<dyn PleaDialer>) -> Rc<dyn PleaDialer> + Send + Sync>;
 
 /// The type of [`Options::on_refill`].
-pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[HeldPage]) + Send + Sync>;
+pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[HeldPage]) -> Vec<u32> + Send + Sync>;
 
 /// How a client or a warden behaves.
 ///
@@ -79,7 +79,7 @@ pub struct Options {
     /// Not for users: the C library grows its record of handles here, off the workers' path.
     ///
     /// The background thread calls it before pages enter a server's reserve. The arguments are that
-    /// server's lease, and those pages.
+    /// server's lease, and those pages. It gives a tag for each, which the fast grab passes on.
     #[doc(hidden)]
     pub on_refill: Option<OnRefill>,
 }

@@ -2,8 +2,9 @@
 //!
 //! A table has a word for each of the client's cells, so a handle's `entry` is its page's position.
 //! The client's background thread starts a new generation of that word before the page can be grabbed.
-//! A grab then only reads the word, and a return vacates it. Neither call takes a lock, allocates, or
-//! touches memory that is not resident.
+//! That thread also computes the handle's serial number, which waits beside the page in the reserve. So a fast
+//! grab does not touch the table, any other grab only reads the word, and a return vacates it. No such call takes
+//! a lock, allocates, or touches memory that is not resident.
 //!
 //! A generation is the number of the table's refill, which goes on counting when the table passes to a
 //! later client. So no pin, and no call that has outlived its client, can name a later client's grab.
@@ -20,7 +21,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use keelring::LeaseId;
 
-use key::Key;
+use key::{Fields, Key};
 pub(crate) use key::{LeaseKey, SERIAL_BIT};
 use memory::Memory;
 use pins::Pins;
@@ -70,23 +71,27 @@ impl Table {
         self.memory.chunk(0)
     }
 
-    /// Readies the entries of pages that are about to enter the reserve. If there is no memory for an
-    /// entry, its page's grab fails.
+    /// Readies the entries of pages that are about to enter the reserve, and gives their handles' serial
+    /// numbers. If there is no memory for an entry, its number is zero, and its page's grab fails.
     ///
     /// An ended lease leaves its words as they are, since each is renewed before it is used again.
-    fn prepare(&self, lease: LeaseId, entries: impl Iterator<Item = u32>) {
+    fn prepare(&self, lease: LeaseId, pages: impl Iterator<Item = Fields>) -> Vec<u32> {
         let mut refills = self.refills();
         if refills.lease.replace(lease) != Some(lease) {
             self.key.draw();
         }
         refills.count = refills.count.wrapping_add(1);
         let (early, generation) = (self.early_words(), refills.count);
-        for word in entries.filter_map(|at| early.get(at as usize).or_else(|| self.memory.map(at)))
-        {
-            // Entries rise.
-            keelring::parts::prefetch(std::ptr::from_ref(word).addr() + 2048);
-            word.renew(generation);
-        }
+        let key = self.key.of(lease.to_raw());
+        let serial = |fields @ [_, entry]: Fields| {
+            let word = early.get(entry as usize).or_else(|| self.memory.map(entry));
+            word.map_or(0, |word| {
+                // Entries rise.
+                keelring::parts::prefetch(std::ptr::from_ref(word).addr() + 2048);
+                key.serial(fields, word.renew(generation))
+            })
+        };
+        pages.map(serial).collect()
     }
 
     /// Empties the table of a client that has closed, and gives all its memory back.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr};
 use keelring::{LeaseId, Pool};
 
 use super::Table;
+use super::key::Fields;
 
 /// The table that each client number used last for each server.
 static BY_LEASE: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
@@ -41,9 +42,6 @@ impl Table {
 }
 
 impl Tables {
-    /// For so many servers, a client keeps the table beside what else a grab reads.
-    pub(crate) const AT_HAND: usize = 64;
-
     /// Takes tables for so many servers, unless there is no memory for them.
     ///
     /// Their memory is mapped here, by the thread that connects. On full cores, `mmap` could stall
@@ -57,21 +55,17 @@ impl Tables {
         Some(tables)
     }
 
-    /// The first servers' tables that have been taken so far. A server keeps its table.
-    pub fn taken(&self) -> [Option<&'static Table>; Tables::AT_HAND] {
-        std::array::from_fn(|server| self.0[server].get().map(|node| &node.table))
-    }
-
-    /// Readies a lease's table for the pages with these entries. The client's background thread calls
-    /// this before each refill.
-    pub fn prepare(&self, lease: LeaseId, entries: impl Iterator<Item = u32>) {
+    /// Readies a lease's table for these pages, and gives their handles' serial numbers. The client's background
+    /// thread calls this before each refill.
+    pub fn prepare(&self, lease: LeaseId, pages: impl Iterator<Item = Fields>) -> Vec<u32> {
         let table = &self.0[lease.server()].get_or_init(TableNode::take).table;
-        table.prepare(lease, entries);
+        let serials = table.prepare(lease, pages);
         let place = &BY_LEASE[lease.client()][lease.server()];
         // Every call reads this cache line, so it is written only when it changes.
         if !std::ptr::eq(place.load(Relaxed), table) {
             place.store(std::ptr::from_ref(table).cast_mut(), Release);
         }
+        serials
     }
 }
 

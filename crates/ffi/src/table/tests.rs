@@ -7,6 +7,11 @@ use super::*;
 
 const LEASE: LeaseId = LeaseId::from_raw(1);
 
+/// Pages at these entries.
+fn pages(entries: Range<u32>) -> impl Iterator<Item = Fields> {
+    entries.map(|entry| [entry ^ 0x555, entry])
+}
+
 fn grab(table: &Table, entries: Range<u32>) -> Vec<Slot<'static>> {
     let slot = |word| Slot { word, generation: word.held().unwrap() };
     entries.map(|entry| slot(table.word(entry).unwrap())).collect()
@@ -32,7 +37,7 @@ fn no_old_slot_is_good_once_its_entry_is_used_again_in_any_chunk() {
     for entries in [0..100, edge - 50..edge + 50, 3 * edge - 50..3 * edge + 50] {
         let mut old = Vec::new();
         for lease in 0..20 {
-            table.prepare(LeaseId::from_raw(lease), entries.clone());
+            table.prepare(LeaseId::from_raw(lease), pages(entries.clone()));
             let new = grab(&table, entries.clone());
             assert!(old.iter().all(|&slot| vacate(slot) == Err(Refusal::Gone)));
             // A lease may end with its words in any state.
@@ -45,17 +50,31 @@ fn no_old_slot_is_good_once_its_entry_is_used_again_in_any_chunk() {
 }
 
 #[test]
+fn a_refill_gives_the_serial_numbers_that_a_slow_grab_would_compute() {
+    let (table, edge) = (Table::default(), memory::FIRST_LEN as u32);
+    // The count of refills soon has more bits than a word has room for.
+    table.refills().count = u32::MAX / 8 - 1;
+    for entries in [0..100, edge - 50..edge + 50, 0..100] {
+        let serials = table.prepare(LEASE, pages(entries.clone()));
+        let (key, slots) = (table.key.of(LEASE.to_raw()), grab(&table, entries.clone()));
+        let slow = pages(entries).zip(slots).map(|(page, slot)| key.serial(page, slot.generation));
+        assert_eq!(serials, Vec::from_iter(slow));
+    }
+    assert_eq!(table.prepare(LEASE, pages(u32::MAX - 1..u32::MAX)), [0], "it has no word");
+}
+
+#[test]
 fn prepared_entries_have_memory_and_no_others_do() {
     const HELD: usize = 1 << 19;
     let table = Table::default();
-    table.prepare(LEASE, 0..HELD as u32);
+    table.prepare(LEASE, pages(0..HELD as u32));
     assert_eq!(resident_len(&table), 4 * HELD);
 }
 
 #[test]
 fn a_page_is_in_use_until_its_last_pin_ends_and_its_neighbours_are_not() {
     let table = Table::default();
-    table.prepare(LEASE, 0..3);
+    table.prepare(LEASE, pages(0..3));
     let slots = grab(&table, 0..3);
     [0, 0, 0, 1, 1].into_iter().for_each(|at| table.pins.pin(slots[at]).unwrap());
     vacate(slots[2]).unwrap();
@@ -82,7 +101,7 @@ fn a_page_is_in_use_until_its_last_pin_ends_and_its_neighbours_are_not() {
 fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
     const HELD: u32 = 800_000;
     let tables = Tables::new(1).unwrap();
-    tables.prepare(LEASE, 0..HELD);
+    tables.prepare(LEASE, pages(0..HELD));
     let table = Table::of(LEASE).unwrap();
     let serial = table.key.of(0).serial([0; 2], grab(table, 0..1)[0].generation);
     drop(tables);
@@ -90,7 +109,7 @@ fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
 
     let lease = LeaseId::new(LeaseId::CLIENTS_MAX - 1, LEASE.server_id(), 0);
     let tables = Tables::new(1).unwrap();
-    tables.prepare(lease, 0..HELD);
+    tables.prepare(lease, pages(0..HELD));
     assert!(std::ptr::eq(Table::of(lease).unwrap(), table));
     let new = grab(table, 0..HELD);
     let old = Slot { generation: table.key.of(0).generation([0; 2], serial), ..new[0] };
@@ -102,12 +121,12 @@ fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
 #[test]
 fn no_slot_of_a_closed_client_is_good_for_the_next_client_of_its_table() {
     let table = Table::default();
-    table.prepare(LEASE, 0..3);
+    table.prepare(LEASE, pages(0..3));
     let old = grab(&table, 0..3);
     [0, 1, 1].into_iter().for_each(|at| table.pins.pin(old[at]).unwrap());
     table.release();
 
-    table.prepare(LeaseId::from_raw(2), 0..3);
+    table.prepare(LeaseId::from_raw(2), pages(0..3));
     let new = grab(&table, 0..3);
     table.pins.pin(new[0]).unwrap();
     table.pins.unpin(old[0]);

@@ -46,15 +46,17 @@ pub(crate) struct Slot<'a> {
 
 impl Word {
     /// Begins a generation, as held. This is done ahead of the grab, since no handle can name that generation
-    /// until a grab has made its serial number. Only one thread may call this.
+    /// until a grab has made its serial number. Only one thread may call this. It gives as much of
+    /// the generation as a word has room for.
     #[inline]
-    pub fn renew(&self, generation: u32) {
+    pub fn renew(&self, generation: u32) -> u32 {
         let next = generation << GENERATION_SHIFT | State::Held as u32;
         match self.0.load(Relaxed) {
             word if word & STATE == State::Vacant as u32 => self.0.store(next, Relaxed),
             // A call of a lease that has ended may still be changing the word.
             _ => _ = self.0.fetch_update(Relaxed, Relaxed, |_| Some(next)),
         }
+        next >> GENERATION_SHIFT
     }
 
     /// The generation, if the word is held.

@@ -16,7 +16,7 @@ pub fn now() -> Instant {
 /// would miss the CPU's caches several times on its way through `clock_gettime`.
 #[derive(Clone, Copy, Debug)]
 pub struct CycleCounter {
-    is_trusted: bool,
+    pub(crate) is_trusted: bool,
 }
 
 impl Default for CycleCounter {
@@ -32,7 +32,12 @@ impl CycleCounter {
     /// The count now.
     #[inline]
     pub fn cycles(&self) -> u64 {
-        self.is_trusted.then(read_tsc).flatten().unwrap_or_else(nanoseconds)
+        if self.is_trusted
+            && let Some(cycles) = read_tsc()
+        {
+            return cycles;
+        }
+        nanoseconds()
     }
 }
 

@@ -22,15 +22,13 @@ pub(super) struct RefillHook {
 }
 
 impl PageListener for RefillHook {
-    fn refilling(&self, server: ServerId, pages: &[HeldPage]) {
-        let cache = &self.shared.cache;
-        if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
-            hook(lease, pages);
-        }
+    fn tags(&self, server: ServerId, pages: &[HeldPage]) -> Vec<u32> {
+        let hook = self.hook.as_ref().zip(self.shared.cache.lease(server));
+        hook.map(|(hook, lease)| hook(lease, pages)).unwrap_or_default()
     }
 
     fn setting_aside(&self, server: ServerId, places: &[HeldPage]) {
-        self.refilling(server, places);
+        self.tags(server, places);
     }
 }
 

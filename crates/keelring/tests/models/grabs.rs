@@ -10,10 +10,18 @@ use crate::on;
 use crate::reserve::Reserve;
 use crate::sync::AtomicU32;
 
+/// The indices of the popped pages. A page that is torn between two pushes counts as page zero.
 fn pop(reserve: &Reserve, most: usize) -> Vec<u32> {
-    let mut out = vec![HeldPage::default(); most];
-    let count = reserve.pop(&mut out, || Some(())).map_or(0, |popped| popped.count);
-    out[..count].iter().map(|page| page.index()).collect()
+    let mut out = vec![0; most];
+    let whole = |_: &(), page: HeldPage, tag| {
+        if [page.index(), page.position()] == [tag; 2] { tag } else { 0 }
+    };
+    let count = reserve.pop_as(1, &mut out, || Some(()), whole).map_or(0, |popped| popped.count);
+    out[..count].to_vec()
+}
+
+fn push<const N: usize>(reserve: &Reserve, indices: [u32; N]) {
+    reserve.push(&pages(indices), &indices);
 }
 
 fn pages<const N: usize>(indices: [u32; N]) -> [HeldPage; N] {
@@ -29,10 +37,10 @@ fn first_lease() -> LeaseState {
 /// A worker may copy a cell, stall while that cell is popped and overwritten, and then go on.
 pub fn workers_share_out_a_reserve_that_laps() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&pages([1, 2]));
+    push(&reserve, [1, 2]);
     let worker = on(&reserve, |reserve| pop(reserve, 2));
     let mut popped = pop(&reserve, 1);
-    reserve.push(&pages([3]));
+    push(&reserve, [3]);
 
     popped.extend(worker.join().unwrap());
     popped.extend(pop(&reserve, 3));
@@ -43,9 +51,9 @@ pub fn workers_share_out_a_reserve_that_laps() {
 /// A worker may read the old ring or the new ring, and must find the same pages in either.
 pub fn a_reserve_grows_under_a_worker() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&pages([1, 2]));
+    push(&reserve, [1, 2]);
     let worker = on(&reserve, |reserve| [pop(reserve, 1), pop(reserve, 2)].concat());
-    reserve.push(&pages([3, 4]));
+    push(&reserve, [3, 4]);
 
     let mut popped = worker.join().unwrap();
     popped.extend(pop(&reserve, 4));
@@ -55,10 +63,10 @@ pub fn a_reserve_grows_under_a_worker() {
 /// Whoever sees that a page has been popped must also see that it was pushed.
 pub fn a_reserve_is_never_overdrawn() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&pages([1]));
+    push(&reserve, [1]);
     on(&reserve, |reserve| pop(reserve, 2));
     on(&reserve, |reserve| assert!(reserve.len() <= 2 && !pop(reserve, 1).contains(&0)));
-    reserve.push(&pages([2]));
+    push(&reserve, [2]);
 }
 
 /// Two leases are lost in a row, while two workers look.
@@ -91,7 +99,7 @@ pub fn whoever_sees_the_next_lease_finds_the_loss() {
 /// index is the lease under which it was taken.
 pub fn a_loss_is_reported_between_the_pages_of_two_leases() {
     let shared = Rc::new((first_lease(), Reserve::default()));
-    shared.1.push(&pages([1]));
+    push(&shared.1, [1]);
     on(&shared, |(lease, reserve)| {
         let (mut believed, mut index) = (1, pages([0]));
         for _ in 0..2 {
@@ -104,5 +112,5 @@ pub fn a_loss_is_reported_between_the_pages_of_two_leases() {
     let (lease, reserve) = &*shared;
     pop(reserve, 2);
     lease.lose(id(2));
-    reserve.push(&pages([2]));
+    push(reserve, [2]);
 }

@@ -31,12 +31,6 @@ impl HeldPage {
     pub fn word(self) -> u64 {
         self.0
     }
-
-    /// Undoes [`word`](Self::word).
-    #[inline]
-    pub fn from_word(word: u64) -> HeldPage {
-        HeldPage(word)
-    }
 }
 
 /// The page's index, which is what a slot's body lists.

@@ -22,10 +22,11 @@ impl<T> ServerTable<T> {
     /// A server's value, unless its block was never used or no pool has such a server.
     #[inline]
     pub fn get(&self, server: usize) -> Option<&T> {
-        match server / BLOCK {
-            0 => Some(&self.first[server]),
-            block => Some(&self.further.get(block - 1)?.get()?[server % BLOCK]),
+        if server < BLOCK {
+            return Some(&self.first[server]);
         }
+        std::hint::cold_path();
+        Some(&self.further.get(server / BLOCK - 1)?.get()?[server % BLOCK])
     }
 
     /// The values of all blocks that are in use. There may be gaps between their servers' numbers.

@@ -27,6 +27,7 @@ mod flushes;
 mod grab;
 mod handle;
 mod health;
+mod hint;
 mod kit;
 mod lease_state;
 mod outbox;

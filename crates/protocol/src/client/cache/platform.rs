@@ -2,6 +2,9 @@
 
 use crate::{Instant, LeaseId, ServerId};
 
+/// The bytes in a cache line.
+pub(super) const LINE_LEN: usize = 64;
+
 /// Clocks and wake-ups. No method may block, allocate or take a lock.
 pub trait Platform {
     /// The time on the clock of the [`Runtime`](crate::Runtime).

@@ -9,7 +9,13 @@ use crate::HeldPage;
 /// A ring can double so often. The largest ring has room for all the pages of a server.
 const LEVELS: usize = 18;
 
-/// A queue of pages.
+/// A page's index, its position and its tag.
+type Cell = [AtomicU32; 3];
+
+/// The bytes from one page's cell to the next.
+pub const CELL_LEN: usize = size_of::<Cell>();
+
+/// A queue of pages. Each has a *tag*, which is a number that the producer passes on to the consumer.
 ///
 /// A consumer copies pages out first, and then claims them with one CAS on the head. If the
 /// producer has overwritten those cells meanwhile, the head has moved, so the CAS loses and the
@@ -23,7 +29,7 @@ pub struct Reserve {
     tail: AtomicU64,
     /// The ring in use. Smaller rings are kept, because a slow consumer may still read them.
     level: AtomicU32,
-    rings: [OnceLock<Box<[AtomicU64]>>; LEVELS],
+    rings: [OnceLock<Box<[Cell]>>; LEVELS],
 }
 
 impl Reserve {
@@ -47,27 +53,27 @@ impl Reserve {
         (self.pushed() - head) as usize
     }
 
-    /// Appends pages. Only one thread may push.
-    pub fn push(&self, pages: &[HeldPage]) {
+    /// Appends pages. Those beyond the end of `tags` have the tag zero. Only one thread may push.
+    pub fn push(&self, pages: &[HeldPage], tags: &[u32]) {
         let tail = self.pushed();
         let ring = self.ring_for(tail + pages.len() as u64);
-        for (number, page) in (tail..).zip(pages) {
-            cell(ring, number).store(page.word(), Relaxed);
+        for (at, page) in pages.iter().enumerate() {
+            let tag = tags.get(at).copied().unwrap_or(0);
+            write(cell(ring, tail + at as u64), [page.index(), page.position(), tag]);
         }
         // Pairs with the load in `pop`, which then sees the cells and their ring.
         self.tail.store(tail + pages.len() as u64, Release);
     }
 
     /// A ring that has room up to the number `end`. Numbers keep their meaning in a new ring.
-    fn ring_for(&self, end: u64) -> &[AtomicU64] {
+    fn ring_for(&self, end: u64) -> &[Cell] {
         let (head, level) = (self.popped(), self.level.load(Relaxed) as usize);
         let rings_needed = ((end - head) as usize).div_ceil(RESERVE_LEN_MIN).next_power_of_two();
         let new_level = level.max(rings_needed.ilog2() as usize);
         let ring = self.rings[new_level].get_or_init(|| zeroed(RESERVE_LEN_MIN << new_level));
         if new_level > level {
             for number in head..self.pushed() {
-                let page = cell(self.ring(level), number).load(Relaxed);
-                cell(ring, number).store(page, Relaxed);
+                write(cell(ring, number), read(cell(self.ring(level), number)));
             }
             // Pairs with the load in `pop`, which then sees the copied cells.
             self.level.store(new_level as u32, Release);
@@ -76,16 +82,14 @@ impl Reserve {
     }
 
     #[inline]
-    fn ring(&self, level: usize) -> &[AtomicU64] {
+    fn ring(&self, level: usize) -> &[Cell] {
         self.rings[level].get().expect("a ring exists before a page is pushed to it")
     }
 
-    /// Where the next pop is likely to find its ring, and its first cell.
-    #[inline(always)]
-    pub fn next_addresses(&self) -> [usize; 2] {
-        let ring = &self.rings[self.level.load(Relaxed) as usize];
-        let cell = ring.get().map(|ring| std::ptr::from_ref(cell(ring, self.head.load(Relaxed))));
-        [std::ptr::from_ref(ring).addr(), cell.map_or(0, <*const _>::addr)]
+    /// The address of the oldest page's cell, to be prefetched.
+    pub fn next_address(&self) -> usize {
+        let ring = self.rings[self.level.load(Relaxed) as usize].get();
+        ring.map_or(0, |ring| cell(ring, self.head.load(Relaxed)).as_ptr().addr())
     }
 
     /// Pops the oldest pages into `out`, unless `admit` objects by giving `None`.
@@ -95,39 +99,62 @@ impl Reserve {
     /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
     #[inline(always)]
     pub fn pop<T>(&self, out: &mut [HeldPage], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
-        self.pop_as(1, out, admit, |_, page| page)
+        self.pop_as(1, out, admit, |_, page, _| page)
     }
 
-    /// The same, if the queue has at `least` so many pages. It stores what `wrap` makes of each, and may
-    /// overwrite `out` even if it fails.
+    /// The same, if the queue has at `least` so many pages. It stores what `wrap` makes of each page and
+    /// its tag, and may overwrite `out` even if it fails.
     #[inline(always)]
     pub fn pop_as<T, U>(
         &self,
         least: usize,
         out: &mut [U],
         mut admit: impl FnMut() -> Option<T>,
-        wrap: impl Fn(&T, HeldPage) -> U,
+        mut wrap: impl FnMut(&T, HeldPage, u32) -> U,
     ) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
-        let (mut head, mut was_raced) = (self.head.load(Acquire), false);
+        let mut head = self.head.load(Acquire);
+        // The first try is apart from the loop, so that it becomes one straight run of code.
+        if let Some(popped) = self.try_pop(&mut head, least, out, &mut admit, &mut wrap)? {
+            return Some(popped);
+        }
+        std::hint::cold_path();
         loop {
-            let len = (self.tail.load(Acquire) - head) as usize;
-            let count = len.min(out.len());
-            if count < least.max(1) {
-                std::hint::cold_path();
-                return None;
-            }
-            let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
-            for (number, page) in (head..).zip(&mut out[..count]) {
-                *page = wrap(&admitted, HeldPage::from_word(cell(ring, number).load(Relaxed)));
-            }
-            let (left, next) =
-                (len - count, std::ptr::from_ref(cell(ring, head + count as u64)).addr());
-            match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
-                Ok(_) => return Some(Popped { count, left, next, was_raced, admitted }),
-                Err(moved) => (head, was_raced) = (moved, true),
+            if let Some(popped) = self.try_pop(&mut head, least, out, &mut admit, &mut wrap)? {
+                return Some(Popped { was_raced: true, ..popped });
             }
         }
+    }
+
+    /// One try at a pop from `head`. It gives `Some(None)` and the new head if another thread has popped.
+    #[inline(always)]
+    fn try_pop<T, U>(
+        &self,
+        head: &mut u64,
+        least: usize,
+        out: &mut [U],
+        admit: &mut impl FnMut() -> Option<T>,
+        wrap: &mut impl FnMut(&T, HeldPage, u32) -> U,
+    ) -> Option<Option<Popped<T>>> {
+        let len = (self.tail.load(Acquire) - *head) as usize;
+        let count = len.min(out.len());
+        if count < least.max(1) {
+            std::hint::cold_path();
+            return None;
+        }
+        let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
+        for (number, page) in (*head..).zip(&mut out[..count]) {
+            let [index, position, tag] = read(cell(ring, number));
+            *page = wrap(&admitted, HeldPage::new(index, position), tag);
+        }
+        let (end, left) = (*head + count as u64, len - count);
+        let next = cell(ring, end).as_ptr().addr();
+        if let Err(moved) = self.head.compare_exchange(*head, end, Release, Acquire) {
+            std::hint::cold_path();
+            *head = moved;
+            return Some(None);
+        }
+        Some(Some(Popped { count, end, left, next, was_raced: false, admitted }))
     }
 }
 
@@ -135,6 +162,8 @@ impl Reserve {
 pub struct Popped<T> {
     /// The number of pages that were popped.
     pub count: usize,
+    /// The number of pages that were ever popped, with these.
+    pub end: u64,
     /// The number of pages that stayed in the queue.
     pub left: usize,
     /// The address of the next cell, to be prefetched.
@@ -146,6 +175,16 @@ pub struct Popped<T> {
 }
 
 #[inline]
-fn cell(ring: &[AtomicU64], number: u64) -> &AtomicU64 {
+fn cell(ring: &[Cell], number: u64) -> &Cell {
     &ring[number as usize & (ring.len() - 1)]
+}
+
+#[inline(always)]
+fn read([index, position, tag]: &Cell) -> [u32; 3] {
+    [index.load(Relaxed), position.load(Relaxed), tag.load(Relaxed)]
+}
+
+#[inline(always)]
+fn write(cell: &Cell, numbers: [u32; 3]) {
+    cell.iter().zip(numbers).for_each(|(place, number)| place.store(number, Relaxed));
 }

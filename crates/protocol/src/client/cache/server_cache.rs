@@ -35,10 +35,10 @@ pub(super) struct ServerCache {
     /// Open until the server becomes suspect, unless it answers before then. That is never later
     /// than `valid_until`.
     pub answering: CycleWindow,
-    /// The end of the validity window. No page of this server is handed out from then on.
-    valid_until: AtomicU64,
     pub lease: LeaseState,
     pub reserve: Reserve,
+    /// The end of the validity window. No page of this server is handed out from then on.
+    valid_until: AtomicU64,
     availability: AtomicU64,
     /// When a grab last put pages back. A finding from before then says nothing of those pages.
     put_back_at: AtomicU64,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
@@ -11,8 +11,9 @@ use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
 use super::elsewhere::Elsewhere;
 use super::handle::Handle;
+use super::hint::Hint;
 use super::overdraft::Overdraft;
-use super::platform::Platform;
+use super::platform::{LINE_LEN, Platform};
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
@@ -39,6 +40,11 @@ pub struct Cache<P: ?Sized> {
     pub(super) takes_from: AtomicU64,
     /// The worker that brings the reserves below this wakes the background thread.
     pub(super) wake_below: AtomicUsize,
+    hint: Hint,
+    /// For a library that reads the cycle counter without the platform, which lies in another page of memory.
+    pub is_counter_trusted: AtomicBool,
+    /// For a library whose users point to the cache itself: where the rest of its client is.
+    pub owner: AtomicPtr<()>,
     /// For each thread hint, the server whose reserve those threads try first.
     choices: [AtomicU16; CURSORS],
     pub(super) is_closing: AtomicBool,
@@ -70,6 +76,9 @@ impl<P: Platform> Cache<P> {
             members: SharedServerSet::default(),
             takes_from: AtomicU64::new(0),
             wake_below: AtomicUsize::new(0),
+            hint: Hint::default(),
+            is_counter_trusted: AtomicBool::new(false),
+            owner: AtomicPtr::default(),
             choices: std::array::from_fn(|_| AtomicU16::new(0)),
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
@@ -93,14 +102,16 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
     #[inline]
     pub fn try_grab(&self) -> Option<Handle> {
-        self.try_grab_with(|| self.platform.cycles())
+        self.try_grab_with(|| self.platform.cycles()).map(|(page, _)| page)
     }
 
-    /// The same, for a caller that can read the platform's cycle counter without the platform.
+    /// The same, for a caller that can read the platform's cycle counter without the platform. It also gives the
+    /// page's [tag](super::PageListener::tags).
     #[inline(always)]
-    pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<Handle> {
-        let mut page = [Handle::default()];
-        self.pop(self.warm_server(cycles)?, 1, &mut page, Handle::new, false).map(|_| page[0])
+    pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<(Handle, u32)> {
+        let (mut page, wrap) =
+            ([Default::default()], |lease, page, tag| (Handle::new(lease, page), tag));
+        self.pop_tagged(self.warm_server(cycles)?, 1, &mut page, wrap, false).map(|_| page[0])
     }
 
     /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if the reserve that
@@ -112,22 +123,37 @@ impl<P: Platform + ?Sized> Cache<P> {
         out: &mut [T],
         wrap: impl Fn(Handle) -> T,
     ) -> bool {
-        let (count, wrap) = (out.len(), |lease, page| wrap(Handle::new(lease, page)));
-        self.warm_server(cycles).filter(|server| server.reserve.len() >= count).is_some_and(
-            |server| {
-                self.shortage.waiters.note_size(count);
-                self.pop(server, count, out, wrap, false).is_some()
-            },
-        )
+        self.try_grab_all_tagged(cycles, out, |page, _| wrap(page))
+    }
+
+    /// The same, and `wrap` also gets each page's tag.
+    #[inline(always)]
+    pub fn try_grab_all_tagged<T>(
+        &self,
+        cycles: impl FnOnce() -> u64,
+        out: &mut [T],
+        mut wrap: impl FnMut(Handle, u32) -> T,
+    ) -> bool {
+        let (count, wrap) = (out.len(), |lease, page, tag| wrap(Handle::new(lease, page), tag));
+        let Some(server) = self.warm_server(cycles).filter(|it| it.reserve.len() >= count) else {
+            std::hint::cold_path();
+            return false;
+        };
+        self.shortage.waiters.note_size(count);
+        self.pop_tagged(server, count, out, wrap, false).is_some()
     }
 
     /// The server that the calling thread tries first, unless a grab must take the slow path.
     #[inline(always)]
     fn warm_server(&self, cycles: impl FnOnce() -> u64) -> Option<&ServerCache> {
+        self.hint.prefetch(&self.platform);
         let server = &self.servers[self.likely_server()];
+        // The larger rings are named in the second line.
+        self.platform.prefetch(std::ptr::from_ref(server).addr() + LINE_LEN);
         self.platform.preemption_point();
-        let has_news = self.unreported.load(Relaxed) != 0 || self.takes_from.load(Relaxed) != 0;
-        if has_news || !server.is_answering(cycles()) {
+        // A thread that has just woken predicts no branch, so the path has few, and takes none.
+        let news = u64::from(self.unreported.load(Relaxed)) | self.takes_from.load(Relaxed);
+        if (news != 0) | !server.is_answering(cycles()) {
             std::hint::cold_path();
             return None;
         }
@@ -138,15 +164,6 @@ impl<P: Platform + ?Sized> Cache<P> {
     #[inline(always)]
     pub fn likely_server(&self) -> ServerId {
         ServerId::new(usize::from(self.choice().load(Relaxed)) % SERVERS_MAX)
-    }
-
-    /// The addresses that the calling thread's next grab is likely to read, to be prefetched.
-    #[inline(always)]
-    pub fn likely_addresses(&self) -> [usize; 5] {
-        let server = &self.servers[self.likely_server()];
-        let [ring, cell] = server.reserve.next_addresses();
-        let [choice, server] = [self.choice().as_ptr().addr(), std::ptr::from_ref(server).addr()];
-        [self.unreported.as_ptr().addr(), choice, server, ring, cell]
     }
 
     /// The server whose reserve the calling thread tries first.
@@ -166,6 +183,18 @@ impl<P: Platform + ?Sized> Cache<P> {
         wrap: impl Fn(LeaseId, HeldPage) -> T,
         leaves_notices: bool,
     ) -> Option<(LeaseId, usize)> {
+        self.pop_tagged(server, least, out, |lease, page, _| wrap(lease, page), leaves_notices)
+    }
+
+    #[inline(always)]
+    fn pop_tagged<T>(
+        &self,
+        server: &ServerCache,
+        least: usize,
+        out: &mut [T],
+        mut wrap: impl FnMut(LeaseId, HeldPage, u32) -> T,
+        leaves_notices: bool,
+    ) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
         // A long copy could lose every race against short ones.
         let mut tries = if out.len() > POP_MAX { 2 } else { usize::MAX };
@@ -177,9 +206,14 @@ impl<P: Platform + ?Sized> Cache<P> {
             lease.inspect(|_| self.platform.preemption_point())
         };
         let least = if crate::planted!("fast-grab-is-short") { 1 } else { least };
-        let popped = server.reserve.pop_as(least, out, admit, |&lease, page| wrap(lease, page))?;
+        let popped =
+            server.reserve.pop_as(least, out, admit, |&lease, page, tag| wrap(lease, page, tag))?;
         // Another core wrote the cells long ago, and grabs come in runs.
-        [64, 128].iter().for_each(|ahead| self.platform.prefetch(popped.next + ahead));
+        [2, 3].iter().for_each(|ahead| self.platform.prefetch(popped.next + ahead * LINE_LEN));
+        if popped.end as usize % Hint::PAGES < popped.count {
+            std::hint::cold_path();
+            self.hint.note(popped.next);
+        }
         if popped.left % POP_MAX < popped.count && popped.left < self.wake_below.load(Relaxed) {
             std::hint::cold_path();
             self.wake_if_low();
@@ -202,6 +236,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Has every thread try this server's reserve first.
     pub(super) fn choose_for_all(&self, server: ServerId) {
         self.choices.iter().for_each(|choice| choice.store(server.get() as u16, Relaxed));
+        self.hint.note(self.servers[server].reserve.next_address());
     }
 
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.

@@ -13,6 +13,11 @@ pub trait PageListener {
     /// These pages are about to enter a server's reserve.
     fn refilling(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
+    /// A number for each of those pages, which the fast grab of that page will get. There may be none.
+    fn tags(&self, _server: ServerId, _pages: &[HeldPage]) -> Vec<u32> {
+        Vec::new()
+    }
+
     /// An [errand](crate::client::cache::Errand) may give a worker pages at these positions, which are vacant.
     fn setting_aside(&self, _server: ServerId, _places: &[HeldPage]) {}
 
@@ -130,9 +135,8 @@ impl Refiller {
             return;
         }
         let cache = &*self.cache;
-        self.prepare(server, pages);
-        let entry = &cache.servers[server];
-        entry.reserve.push(pages);
+        let tags = self.prepare(server, pages);
+        cache.servers[server].reserve.push(pages, &tags);
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
         }
@@ -141,12 +145,13 @@ impl Refiller {
         }
     }
 
-    /// Makes pages ready for a worker to have.
-    fn prepare(&self, server: ServerId, pages: &[HeldPage]) {
+    /// Makes pages ready for a worker to have, and gives their tags.
+    fn prepare(&self, server: ServerId, pages: &[HeldPage]) -> Vec<u32> {
         self.provide_for_returns(pages.len());
         self.listener.refilling(server, pages);
         let entry = &self.cache.servers[server];
         entry.cells.reset(entry.lease.current(), pages);
+        self.listener.tags(server, pages)
     }
 
     /// Gives the first of these pages to a grab that may pass the limit. Says how many it has taken.
