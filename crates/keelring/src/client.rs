@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::MaybeUninit;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Acquire;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -31,8 +31,9 @@ use crate::{Error, Invalid, LeaseId, Options, Page, Pool, Result, Stats, runtime
 pub struct Client {
     /// The client's number in this process.
     number: usize,
-    /// The cache in `shared`, closer at hand for the fast path.
+    /// The cache in `shared` and its reserves, closer at hand. The reserves last only as long as the cache.
     cache: Arc<Cache<Os>>,
+    reserves: &'static Reserves,
     shared: Arc<Shared>,
     pub(crate) keeper: Arc<Keeper>,
     deadline: Duration,
@@ -91,9 +92,10 @@ impl Client {
                 .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
-        cache.is_counter_trusted.store(cache.platform().cycles.is_trusted, Relaxed);
         let mut client = Client {
             number,
+            // SAFETY: the client keeps the cache, and lends this for no longer than it lives itself.
+            reserves: unsafe { cache.platform().reserves.get().as_ref() },
             cache,
             shared: shared.clone(),
             keeper: Arc::default(),
@@ -177,7 +179,7 @@ impl Client {
     #[doc(hidden)]
     #[inline(always)]
     pub fn reserves(&self) -> &Reserves {
-        Reserves::of(&self.cache)
+        self.reserves
     }
 
     #[cold]

@@ -17,6 +17,7 @@ use crate::os::platform::{self, Os};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
 use crate::os::{clock, fork};
+use crate::reserves::PlacedReserves;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats, Transport};
 
@@ -83,8 +84,8 @@ impl Shared {
         let background = EventFd::new().map_err(Error::io("make an eventfd"))?;
         let (registration, returns) = ClientNumber::new()?;
         let (cycles, workers) = Default::default();
-        let os = Os { cycles, registration, background, workers };
-        let cache = Arc::new(Cache::new(os, returns));
+        let os = |reserves| Os { cycles, reserves, registration, background, workers };
+        let cache = PlacedReserves::with_cache(cycles, returns, os);
         let shared = Arc::new(Shared {
             pool: ArcSwap::from_pointee(pool.clone()),
             file: pool.clone(),

@@ -16,7 +16,7 @@ pub fn now() -> Instant {
 /// would miss the CPU's caches several times on its way through `clock_gettime`.
 #[derive(Clone, Copy, Debug)]
 pub struct CycleCounter {
-    pub(crate) is_trusted: bool,
+    is_trusted: bool,
 }
 
 impl Default for CycleCounter {

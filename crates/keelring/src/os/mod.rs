@@ -1,6 +1,7 @@
 //! What the client needs from the operating system: clocks, locks, wake-ups and `fork`.
 
 pub mod ahead;
+pub mod block;
 pub mod clock;
 pub mod fork;
 pub mod lock;

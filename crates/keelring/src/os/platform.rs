@@ -9,11 +9,13 @@ use crate::os::clock::{self, CycleCounter};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::{EventCount, EventFd};
 use crate::os::waits;
+use crate::reserves::PlacedReserves;
 
 /// One client's clocks and wake-ups.
 #[derive(Debug)]
 pub(crate) struct Os {
     pub cycles: CycleCounter,
+    pub reserves: PlacedReserves,
     pub registration: ClientNumber,
     /// Wakes the background thread.
     pub background: EventFd,

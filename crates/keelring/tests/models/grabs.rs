@@ -21,7 +21,7 @@ fn pop(reserve: &Reserve, most: usize) -> Vec<u32> {
 }
 
 fn push<const N: usize>(reserve: &Reserve, indices: [u32; N]) {
-    reserve.push(&pages(indices), &indices);
+    reserve.push(&pages(indices), &indices, |_| None);
 }
 
 fn pages<const N: usize>(indices: [u32; N]) -> [HeldPage; N] {
@@ -58,6 +58,21 @@ pub fn a_reserve_grows_under_a_worker() {
     let mut popped = worker.join().unwrap();
     popped.extend(pop(&reserve, 4));
     assert_eq!(popped, [1, 2, 3, 4]);
+}
+
+/// A worker may stall in the small ring while the reserve leaves that ring, comes back, and overwrites its cells.
+pub fn a_reserve_goes_back_to_an_earlier_ring_under_a_worker() {
+    let reserve = Rc::new(Reserve::default());
+    push(&reserve, [1, 2]);
+    let worker = on(&reserve, |reserve| pop(reserve, 1));
+    push(&reserve, [3, 4, 5]);
+    let mut popped = pop(&reserve, 4);
+    push(&reserve, [6]);
+
+    popped.extend(worker.join().unwrap());
+    popped.extend(pop(&reserve, 2));
+    popped.sort();
+    assert_eq!(popped, [1, 2, 3, 4, 5, 6]);
 }
 
 /// Whoever sees that a page has been popped must also see that it was pushed.

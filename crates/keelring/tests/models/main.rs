@@ -14,6 +14,8 @@ mod event_count;
 mod flushes;
 #[path = "../../../protocol/src/client/cache/handle.rs"]
 mod handle;
+#[path = "../../../protocol/src/client/cache/kept.rs"]
+mod kept;
 #[path = "../../../protocol/src/client/cache/lease_state.rs"]
 mod lease_state;
 #[path = "../../../protocol/src/client/cache/reserve.rs"]
@@ -52,6 +54,7 @@ fn the_reserve() {
     prove!(
         "protocol/src/client/cache/reserve.rs",
         grabs::a_reserve_grows_under_a_worker,
+        grabs::a_reserve_goes_back_to_an_earlier_ring_under_a_worker,
         grabs::a_reserve_is_never_overdrawn,
         grabs::workers_share_out_a_reserve_that_laps
     );

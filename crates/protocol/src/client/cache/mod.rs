@@ -28,6 +28,7 @@ mod grab;
 mod handle;
 mod health;
 mod hint;
+mod kept;
 mod kit;
 mod lease_state;
 mod outbox;
@@ -38,12 +39,14 @@ mod refiller;
 mod reserve;
 mod return_set;
 mod reused;
+mod room;
 mod server_cache;
 mod shortage;
 mod sites;
 mod state;
 mod sync;
 mod waiters;
+mod warm;
 
 pub use cells::Cells;
 pub(crate) use cells::{Claim, PageCell};
@@ -61,10 +64,12 @@ pub use lease_state::Notices;
 pub use platform::Platform;
 pub(crate) use refiller::Limits;
 pub use refiller::{PageListener, Plan, Refiller};
+pub use reserve::RingCell;
 pub use return_set::{Pushed, ReturnSet};
 pub use server_cache::Availability;
 pub use sites::Sites;
-pub use state::Cache;
+pub use state::{Cache, CacheState};
+pub use warm::Warm;
 
 #[cfg(test)]
 mod tests;

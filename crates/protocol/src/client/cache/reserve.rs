@@ -1,8 +1,9 @@
 //! The pages of one server that wait to be grabbed: a ring that one thread pushes and any thread
-//! pops, and that grows when the producer needs more room.
+//! pops, and that the producer replaces with a larger or a smaller one as the need changes.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use super::kept::Kept;
 use super::sync::{AtomicU32, AtomicU64, OnceLock, RESERVE_LEN_MIN, zeroed};
 use crate::HeldPage;
 
@@ -10,10 +11,14 @@ use crate::HeldPage;
 const LEVELS: usize = 18;
 
 /// A page's index, its position and its tag.
-type Cell = [AtomicU32; 3];
+pub type RingCell = [AtomicU32; 3];
 
 /// The bytes from one page's cell to the next.
-pub const CELL_LEN: usize = size_of::<Cell>();
+pub const CELL_LEN: usize = size_of::<RingCell>();
+
+/// Gives so many cells that nothing else uses, if it has them.
+pub trait Lend: FnOnce(usize) -> Option<&'static [RingCell]> {}
+impl<F: FnOnce(usize) -> Option<&'static [RingCell]>> Lend for F {}
 
 /// A queue of pages. Each has a *tag*, which is a number that the producer passes on to the consumer.
 ///
@@ -27,9 +32,9 @@ pub struct Reserve {
     head: AtomicU64,
     /// The number of pages that were ever pushed.
     tail: AtomicU64,
-    /// The ring in use. Smaller rings are kept, because a slow consumer may still read them.
+    /// The ring in use. The others are kept, because a slow consumer may still read them.
     level: AtomicU32,
-    rings: [OnceLock<Box<[Cell]>>; LEVELS],
+    rings: [OnceLock<Kept<[RingCell]>>; LEVELS],
 }
 
 impl Reserve {
@@ -54,9 +59,10 @@ impl Reserve {
     }
 
     /// Appends pages. Those beyond the end of `tags` have the tag zero. Only one thread may push.
-    pub fn push(&self, pages: &[HeldPage], tags: &[u32]) {
+    /// If a new ring is needed, `lend` may give its cells.
+    pub fn push(&self, pages: &[HeldPage], tags: &[u32], lend: impl Lend) {
         let tail = self.pushed();
-        let ring = self.ring_for(tail + pages.len() as u64);
+        let ring = self.ring_for(tail + pages.len() as u64, lend);
         for (at, page) in pages.iter().enumerate() {
             let tag = tags.get(at).copied().unwrap_or(0);
             write(cell(ring, tail + at as u64), [page.index(), page.position(), tag]);
@@ -66,12 +72,20 @@ impl Reserve {
     }
 
     /// A ring that has room up to the number `end`. Numbers keep their meaning in a new ring.
-    fn ring_for(&self, end: u64) -> &[Cell] {
+    ///
+    /// A ring that is used again never loses a page that a slow consumer can still claim, since its cells are written
+    /// only for numbers from the head on, and those all fit.
+    fn ring_for(&self, end: u64, lend: impl Lend) -> &[RingCell] {
         let (head, level) = (self.popped(), self.level.load(Relaxed) as usize);
-        let rings_needed = ((end - head) as usize).div_ceil(RESERVE_LEN_MIN).next_power_of_two();
-        let new_level = level.max(rings_needed.ilog2() as usize);
-        let ring = self.rings[new_level].get_or_init(|| zeroed(RESERVE_LEN_MIN << new_level));
-        if new_level > level {
+        let level_for =
+            |len: usize| len.div_ceil(RESERVE_LEN_MIN).next_power_of_two().ilog2() as usize;
+        // Between these bounds, a reserve whose length swings a little keeps its ring.
+        let new_level =
+            level.clamp(level_for((end - head) as usize), level_for(2 * (end - head) as usize));
+        let len = RESERVE_LEN_MIN << new_level;
+        let ring = self.rings[new_level]
+            .get_or_init(|| lend(len).map_or_else(|| Kept::Owned(zeroed(len)), Kept::Lent));
+        if new_level != level {
             for number in head..self.pushed() {
                 write(cell(ring, number), read(cell(self.ring(level), number)));
             }
@@ -82,7 +96,7 @@ impl Reserve {
     }
 
     #[inline]
-    fn ring(&self, level: usize) -> &[Cell] {
+    fn ring(&self, level: usize) -> &[RingCell] {
         self.rings[level].get().expect("a ring exists before a page is pushed to it")
     }
 
@@ -175,16 +189,16 @@ pub struct Popped<T> {
 }
 
 #[inline]
-fn cell(ring: &[Cell], number: u64) -> &Cell {
+fn cell(ring: &[RingCell], number: u64) -> &RingCell {
     &ring[number as usize & (ring.len() - 1)]
 }
 
 #[inline(always)]
-fn read([index, position, tag]: &Cell) -> [u32; 3] {
+fn read([index, position, tag]: &RingCell) -> [u32; 3] {
     [index.load(Relaxed), position.load(Relaxed), tag.load(Relaxed)]
 }
 
 #[inline(always)]
-fn write(cell: &Cell, numbers: [u32; 3]) {
+fn write(cell: &RingCell, numbers: [u32; 3]) {
     cell.iter().zip(numbers).for_each(|(place, number)| place.store(number, Relaxed));
 }

@@ -1,8 +1,9 @@
 //! The state that workers and the background thread share, and the calls that never wait.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
@@ -12,39 +13,45 @@ use super::counters::{Counters, ServerLevels};
 use super::elsewhere::Elsewhere;
 use super::handle::Handle;
 use super::hint::Hint;
+use super::kept::Kept;
 use super::overdraft::Overdraft;
-use super::platform::{LINE_LEN, Platform};
+use super::platform::Platform;
+use super::reserve::RingCell;
 use super::return_set::{Pushed, ReturnSet};
+use super::room::Room;
 use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
 use super::sync::CURSORS;
+use super::warm::Warm;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
 use crate::layout::Forwardings;
-use crate::{HeldPage, Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
+use crate::{HeldPage, Instant, LeaseId, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop of a slow grab. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
 pub(super) const POP_MAX: usize = 64;
 
 /// A client's pages that no worker has: a reserve for each server, and the returned pages.
+pub struct Cache<P: ?Sized> {
+    state: Kept<CacheState>,
+    platform: P,
+}
+
+/// All of a [`Cache`] but its platform.
 ///
 /// A thread that has just woken pays for a walk of the page tables at each page of memory that it
-/// touches. So all that a warm grab reads here, for the first few servers, lies in one such page.
-#[repr(C, align(4096))]
-pub struct Cache<P: ?Sized> {
+/// touches. So all that a warm grab reads here, for the first few servers, lies close to the start.
+#[repr(C)]
+pub struct CacheState {
     /// The number of lost leases that no caller has been told of.
-    unreported: AtomicU32,
+    pub(super) unreported: AtomicU32,
     /// Until when the client takes nothing from a ring because of a flush, or zero if a grab has
     /// begun since the last flush did.
     pub(super) takes_from: AtomicU64,
     /// The worker that brings the reserves below this wakes the background thread.
     pub(super) wake_below: AtomicUsize,
-    hint: Hint,
-    /// For a library that reads the cycle counter without the platform, which lies in another page of memory.
-    pub is_counter_trusted: AtomicBool,
-    /// For a library whose users point to the cache itself: where the rest of its client is.
-    pub owner: AtomicPtr<()>,
+    pub(super) hint: Hint,
     /// For each thread hint, the server whose reserve those threads try first.
     choices: [AtomicU16; CURSORS],
     pub(super) is_closing: AtomicBool,
@@ -65,20 +72,19 @@ pub struct Cache<P: ?Sized> {
     pub(super) elsewhere: Elsewhere,
     /// The forwardings of the client's map, by which workers find parcels.
     pub forwardings: ArcSwap<Forwardings>,
-    platform: P,
+    pub(super) room: Room,
 }
 
-impl<P: Platform> Cache<P> {
-    /// A cache that has no servers yet. `returns` may have served an earlier client.
-    pub fn new(platform: P, returns: Arc<ReturnSet>) -> Cache<P> {
-        Cache {
+impl CacheState {
+    /// The state of a cache that has no servers yet. `returns` may have served an earlier client. The reserves use
+    /// the cells in `room` before they allocate any.
+    pub fn new(returns: Arc<ReturnSet>, room: &'static [RingCell]) -> CacheState {
+        CacheState {
             unreported: AtomicU32::new(0),
             members: SharedServerSet::default(),
             takes_from: AtomicU64::new(0),
             wake_below: AtomicUsize::new(0),
             hint: Hint::default(),
-            is_counter_trusted: AtomicBool::new(false),
-            owner: AtomicPtr::default(),
             choices: std::array::from_fn(|_| AtomicU16::new(0)),
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
@@ -92,8 +98,35 @@ impl<P: Platform> Cache<P> {
             servers: Default::default(),
             elsewhere: Elsewhere::default(),
             forwardings: ArcSwap::default(),
-            platform,
+            room: Room::new(room),
         }
+    }
+
+    /// The server whose reserve the threads with this hint try first.
+    #[inline(always)]
+    pub(super) fn choice_of(&self, thread_hint: usize) -> &AtomicU16 {
+        &self.choices[thread_hint % CURSORS]
+    }
+}
+
+impl<P: Platform> Cache<P> {
+    /// A cache that has no servers yet. `returns` may have served an earlier client.
+    pub fn new(platform: P, returns: Arc<ReturnSet>) -> Cache<P> {
+        Cache { state: Kept::Owned(Box::new(CacheState::new(returns, &[]))), platform }
+    }
+
+    /// The same, with a new state that the caller has placed.
+    pub fn with_state(platform: P, state: &'static CacheState) -> Cache<P> {
+        Cache { state: Kept::Lent(state), platform }
+    }
+}
+
+impl<P: ?Sized> Deref for Cache<P> {
+    type Target = CacheState;
+
+    #[inline(always)]
+    fn deref(&self) -> &CacheState {
+        &self.state
     }
 }
 
@@ -102,16 +135,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
     #[inline]
     pub fn try_grab(&self) -> Option<Handle> {
-        self.try_grab_with(|| self.platform.cycles()).map(|(page, _)| page)
-    }
-
-    /// The same, for a caller that can read the platform's cycle counter without the platform. It also gives the
-    /// page's [tag](super::PageListener::tags).
-    #[inline(always)]
-    pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<(Handle, u32)> {
-        let (mut page, wrap) =
-            ([Default::default()], |lease, page, tag| (Handle::new(lease, page), tag));
-        self.pop_tagged(self.warm_server(cycles)?, 1, &mut page, wrap, false).map(|_| page[0])
+        self.warm().try_grab(|| self.platform.cycles()).map(|(page, _)| page)
     }
 
     /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if the reserve that
@@ -123,53 +147,24 @@ impl<P: Platform + ?Sized> Cache<P> {
         out: &mut [T],
         wrap: impl Fn(Handle) -> T,
     ) -> bool {
-        self.try_grab_all_tagged(cycles, out, |page, _| wrap(page))
+        self.warm().try_grab_all(cycles, out, |page, _| wrap(page))
     }
 
-    /// The same, and `wrap` also gets each page's tag.
     #[inline(always)]
-    pub fn try_grab_all_tagged<T>(
-        &self,
-        cycles: impl FnOnce() -> u64,
-        out: &mut [T],
-        mut wrap: impl FnMut(Handle, u32) -> T,
-    ) -> bool {
-        let (count, wrap) = (out.len(), |lease, page, tag| wrap(Handle::new(lease, page), tag));
-        let Some(server) = self.warm_server(cycles).filter(|it| it.reserve.len() >= count) else {
-            std::hint::cold_path();
-            return false;
-        };
-        self.shortage.waiters.note_size(count);
-        self.pop_tagged(server, count, out, wrap, false).is_some()
-    }
-
-    /// The server that the calling thread tries first, unless a grab must take the slow path.
-    #[inline(always)]
-    fn warm_server(&self, cycles: impl FnOnce() -> u64) -> Option<&ServerCache> {
-        self.hint.prefetch(&self.platform);
-        let server = &self.servers[self.likely_server()];
-        // The larger rings are named in the second line.
-        self.platform.prefetch(std::ptr::from_ref(server).addr() + LINE_LEN);
-        self.platform.preemption_point();
-        // A thread that has just woken predicts no branch, so the path has few, and takes none.
-        let news = u64::from(self.unreported.load(Relaxed)) | self.takes_from.load(Relaxed);
-        if (news != 0) | !server.is_answering(cycles()) {
-            std::hint::cold_path();
-            return None;
-        }
-        Some(server)
+    fn warm(&self) -> Warm<'_, P> {
+        Warm::new(self, self)
     }
 
     /// The server whose page the calling thread is likely to get next.
     #[inline(always)]
     pub fn likely_server(&self) -> ServerId {
-        ServerId::new(usize::from(self.choice().load(Relaxed)) % SERVERS_MAX)
+        self.warm().likely_server()
     }
 
     /// The server whose reserve the calling thread tries first.
     #[inline]
     pub(super) fn choice(&self) -> &AtomicU16 {
-        &self.choices[self.platform.thread_hint() % CURSORS]
+        self.choice_of(self.platform.thread_hint())
     }
 
     /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
@@ -183,50 +178,12 @@ impl<P: Platform + ?Sized> Cache<P> {
         wrap: impl Fn(LeaseId, HeldPage) -> T,
         leaves_notices: bool,
     ) -> Option<(LeaseId, usize)> {
-        self.pop_tagged(server, least, out, |lease, page, _| wrap(lease, page), leaves_notices)
-    }
-
-    #[inline(always)]
-    fn pop_tagged<T>(
-        &self,
-        server: &ServerCache,
-        least: usize,
-        out: &mut [T],
-        mut wrap: impl FnMut(LeaseId, HeldPage, u32) -> T,
-        leaves_notices: bool,
-    ) -> Option<(LeaseId, usize)> {
-        self.platform.preemption_point();
-        // A long copy could lose every race against short ones.
-        let mut tries = if out.len() > POP_MAX { 2 } else { usize::MAX };
-        let admit = || {
-            tries = tries.checked_sub(1)?;
-            self.platform.preemption_point();
-            let lease = server.lease.settled();
-            let lease = lease.or_else(|| leaves_notices.then(|| server.lease.current()));
-            lease.inspect(|_| self.platform.preemption_point())
-        };
-        let least = if crate::planted!("fast-grab-is-short") { 1 } else { least };
-        let popped =
-            server.reserve.pop_as(least, out, admit, |&lease, page, tag| wrap(lease, page, tag))?;
-        // Another core wrote the cells long ago, and grabs come in runs.
-        [2, 3].iter().for_each(|ahead| self.platform.prefetch(popped.next + ahead * LINE_LEN));
-        if popped.end as usize % Hint::PAGES < popped.count {
-            std::hint::cold_path();
-            self.hint.note(popped.next);
-        }
-        if popped.left % POP_MAX < popped.count && popped.left < self.wake_below.load(Relaxed) {
-            std::hint::cold_path();
-            self.wake_if_low();
-        }
-        if popped.was_raced {
-            self.choose_another_server();
-        }
-        Some((popped.admitted, popped.count))
+        self.warm().pop(server, least, out, |lease, page, _| wrap(lease, page), leaves_notices)
     }
 
     /// Threads that run at the same time end up at different reserves, and so at different cache lines.
     #[cold]
-    fn choose_another_server(&self) {
+    pub(super) fn choose_another_server(&self) {
         let current = self.likely_server();
         let members = self.server_numbers();
         let next = members.clone().find(|&number| number > current).or(members.min());
@@ -250,7 +207,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     #[inline(never)]
-    fn wake_if_low(&self) {
+    pub(super) fn wake_if_low(&self) {
         let (low, cycles, mut reserved) =
             (self.wake_below.load(Relaxed), self.platform.cycles(), 0);
         let is_enough = self.members().any(|(_, server)| {
@@ -493,7 +450,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The platform that the cache was made with.
-    #[inline]
+    #[inline(always)]
     pub fn platform(&self) -> &P {
         &self.platform
     }

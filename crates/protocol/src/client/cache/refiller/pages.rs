@@ -136,7 +136,7 @@ impl Refiller {
         }
         let cache = &*self.cache;
         let tags = self.prepare(server, pages);
-        cache.servers[server].reserve.push(pages, &tags);
+        cache.servers[server].reserve.push(pages, &tags, |len| cache.room.take(len));
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
         }

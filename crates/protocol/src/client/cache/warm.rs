@@ -1,0 +1,119 @@
+//! The fast path of a grab: one pop from the reserve that the thread used last.
+
+use std::hint::cold_path;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::handle::Handle;
+use super::hint::Hint;
+use super::platform::{LINE_LEN, Platform};
+use super::server_cache::ServerCache;
+use super::state::{Cache, CacheState, POP_MAX};
+use crate::{HeldPage, LeaseId, SERVERS_MAX, ServerId};
+
+/// A cache, and its state. A caller that has both at hand does not wait for the pointer from one to the other.
+pub struct Warm<'a, P: ?Sized> {
+    cache: &'a Cache<P>,
+    state: &'a CacheState,
+}
+
+impl<'a, P: Platform + ?Sized> Warm<'a, P> {
+    /// `state` must be that of `cache`.
+    #[inline(always)]
+    pub fn new(cache: &'a Cache<P>, state: &'a CacheState) -> Self {
+        debug_assert!(std::ptr::eq(&**cache, state));
+        Warm { cache, state }
+    }
+
+    /// Grabs one page, and gives it with its [tag](super::PageListener::tags). `cycles` reads the platform's counter.
+    #[inline(always)]
+    pub fn try_grab(&self, cycles: impl FnOnce() -> u64) -> Option<(Handle, u32)> {
+        let (mut page, wrap) =
+            ([Default::default()], |lease, page, tag| (Handle::new(lease, page), tag));
+        self.pop(self.server(cycles)?, 1, &mut page, wrap, false).map(|_| page[0])
+    }
+
+    /// Fills `out` with what `wrap` makes of each page and its tag. If it says no, it has taken no page, whatever it
+    /// has stored.
+    #[inline(always)]
+    pub fn try_grab_all<T>(
+        &self,
+        cycles: impl FnOnce() -> u64,
+        out: &mut [T],
+        mut wrap: impl FnMut(Handle, u32) -> T,
+    ) -> bool {
+        let (count, wrap) = (out.len(), |lease, page, tag| wrap(Handle::new(lease, page), tag));
+        let Some(server) = self.server(cycles).filter(|it| it.reserve.len() >= count) else {
+            cold_path();
+            return false;
+        };
+        self.state.shortage.waiters.note_size(count);
+        self.pop(server, count, out, wrap, false).is_some()
+    }
+
+    /// The server whose page the calling thread is likely to get next.
+    #[inline(always)]
+    pub(super) fn likely_server(&self) -> ServerId {
+        let choice = self.state.choice_of(self.cache.platform().thread_hint());
+        ServerId::new(usize::from(choice.load(Relaxed)) % SERVERS_MAX)
+    }
+
+    /// That server, unless a grab must take the slow path.
+    #[inline(always)]
+    fn server(&self, cycles: impl FnOnce() -> u64) -> Option<&'a ServerCache> {
+        let (state, platform) = (self.state, self.cache.platform());
+        state.hint.prefetch(platform);
+        let server = &state.servers[self.likely_server()];
+        // The second line says where the rings are.
+        platform.prefetch(std::ptr::from_ref(server).addr() + LINE_LEN);
+        platform.preemption_point();
+        // A thread that has just woken predicts no branch, so the path has few, and takes none.
+        let news = u64::from(state.unreported.load(Relaxed)) | state.takes_from.load(Relaxed);
+        if (news != 0) | !server.is_answering(cycles()) {
+            cold_path();
+            return None;
+        }
+        Some(server)
+    }
+
+    /// As [`Cache::pop`], and `wrap` also gets each page's tag.
+    #[inline(always)]
+    pub(super) fn pop<T>(
+        &self,
+        server: &ServerCache,
+        least: usize,
+        out: &mut [T],
+        mut wrap: impl FnMut(LeaseId, HeldPage, u32) -> T,
+        leaves_notices: bool,
+    ) -> Option<(LeaseId, usize)> {
+        let (state, platform) = (self.state, self.cache.platform());
+        platform.preemption_point();
+        // A long copy could lose every race against short ones.
+        let mut tries = if out.len() > POP_MAX { 2 } else { usize::MAX };
+        let admit = || {
+            tries = tries.checked_sub(1)?;
+            platform.preemption_point();
+            let lease = server.lease.settled();
+            let lease = lease.or_else(|| leaves_notices.then(|| server.lease.current()));
+            lease.inspect(|_| platform.preemption_point())
+        };
+        let least = if crate::planted!("fast-grab-is-short") { 1 } else { least };
+        let popped =
+            server.reserve.pop_as(least, out, admit, |&lease, page, tag| wrap(lease, page, tag))?;
+        // Another core wrote the cells long ago, and grabs come in runs.
+        [2, 3].iter().for_each(|ahead| platform.prefetch(popped.next + ahead * LINE_LEN));
+        if popped.end as usize % Hint::PAGES < popped.count {
+            cold_path();
+            state.hint.note(popped.next);
+        }
+        if popped.left % POP_MAX < popped.count {
+            cold_path();
+            if popped.left < state.wake_below.load(Relaxed) {
+                self.cache.wake_if_low();
+            }
+        }
+        if popped.was_raced {
+            self.cache.choose_another_server();
+        }
+        Some((popped.admitted, popped.count))
+    }
+}
