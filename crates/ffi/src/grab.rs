@@ -13,7 +13,7 @@ use crate::table::SERIAL_BIT;
 use crate::{Client, args};
 
 // A thread that has just woken walks the page tables for each page of code. So the fast grabs share a section,
-// which begins a page.
+// which begins a page and should fit in it.
 std::arch::global_asm!(
     ".pushsection .text.keelring_grabs, \"ax\", %progbits",
     ".balign 4096",
@@ -28,7 +28,7 @@ std::arch::global_asm!(
 #[unsafe(link_section = ".text.keelring_grabs")]
 pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle) -> Status {
     // SAFETY: the header's rules for pointers.
-    call_briefly(|| unsafe { grab_one(client, None, page) })
+    unsafe { grab_one(client, None, page) }
 }
 
 /// Grabs a page, within `deadline_us`.
@@ -40,7 +40,7 @@ pub unsafe extern "C" fn keelring_grab_within(
     page: *mut Handle,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call_briefly(|| unsafe { grab_one(client, Some(deadline_us), page) })
+    unsafe { grab_one(client, Some(deadline_us), page) }
 }
 
 /// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused
@@ -85,10 +85,16 @@ pub unsafe extern "C" fn keelring_grab_up_to(
 /// # Safety
 ///
 /// The header's rules for pointers.
-#[inline(always)]
-unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Handle) -> Result {
+#[inline(never)]
+#[unsafe(link_section = ".text.keelring_grabs")]
+#[allow(improper_ctypes_definitions, reason = "it cannot unwind, so its callers jump to it")]
+unsafe extern "C" fn grab_one(
+    client: *const Client,
+    deadline_us: Option<u64>,
+    out: *mut Handle,
+) -> Status {
     // SAFETY: the caller's promise, throughout.
-    unsafe {
+    call_briefly(|| unsafe {
         if let Some(Client(reserves)) = client.as_ref()
             && !out.is_null()
         {
@@ -102,7 +108,7 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
             }
         }
         grab_one_slowly(client, deadline_us, out)
-    }
+    })
 }
 
 /// # Safety
