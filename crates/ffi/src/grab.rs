@@ -1,15 +1,13 @@
 //! The C calls that grab pages.
 
-use std::hint::cold_path;
-use std::mem::MaybeUninit;
 use std::ptr::NonNull;
 use std::time::Duration;
 
 use keelring::parts::prefetch;
 
+use crate::copies::Copies;
 use crate::handle::{Handle, table_for};
 use crate::status::{Result, Status, call, call_briefly};
-use crate::table::SERIAL_BIT;
 use crate::{Client, args};
 
 // A thread that has just woken walks the page tables for each page of code. So the fast grabs share a section,
@@ -143,25 +141,11 @@ unsafe fn try_grab_all(client: *const Client, pages: *mut Handle, count: usize) 
     // SAFETY: the caller's promise, throughout. A grab that succeeds has filled every place.
     unsafe {
         let Client(reserves) = args::not_null(client, "client")?.as_ref();
-        let mut out = args::array(pages, count, "pages")?;
+        let out = args::array(pages, count, "pages")?;
         let places = std::slice::from_raw_parts_mut(out.as_ptr().cast(), count);
-        let (mut has_copied, mut serials) = (false, SERIAL_BIT);
-        let has_grabbed = reserves.try_grab_all(places, |page, serial| {
-            (has_copied, serials) = (true, serials & serial);
-            MaybeUninit::new(Handle::tagged(page, serial))
-        });
-        if !has_grabbed && has_copied {
-            cold_path();
-            // These handles are good, but their pages are not the caller's.
-            places.fill(MaybeUninit::new(Handle::default()));
-        } else if has_grabbed && serials == 0 {
-            cold_path();
-            // The zero may have been in a copy that lost a race.
-            if out.as_ref().iter().any(|handle| handle.serial == 0) {
-                return Err(Handle::abandon_tagged(out.as_mut()));
-            }
-        }
-        Ok(has_grabbed)
+        let mut copies = Copies::NONE;
+        let has_grabbed = reserves.try_grab_all(places, |page, serial| copies.add(page, serial));
+        copies.settle(places, has_grabbed).map(|()| has_grabbed)
     }
 }
 

@@ -12,6 +12,7 @@
 
 mod args;
 mod client;
+mod copies;
 mod grab;
 mod handle;
 mod message;
