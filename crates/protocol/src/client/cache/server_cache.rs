@@ -78,6 +78,12 @@ impl ServerCache {
         self.answering.is_open(cycles)
     }
 
+    /// Whether a fast grab may have so many of its pages.
+    #[inline(always)]
+    pub fn can_serve(&self, pages: usize, cycles: u64) -> bool {
+        self.is_answering(cycles) && self.reserve.len() >= pages
+    }
+
     #[inline]
     pub fn is_valid(&self, now: Instant) -> bool {
         now < self.valid_until()

@@ -131,15 +131,15 @@ impl<P: ?Sized> Deref for Cache<P> {
 }
 
 impl<P: Platform + ?Sized> Cache<P> {
-    /// Grabs one page, if the reserve that this thread used last has one. This is the fast path.
+    /// Grabs one page, if the reserve of a server that answers has one. This is the fast path.
     /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
     #[inline]
     pub fn try_grab(&self) -> Option<Handle> {
         self.warm().try_grab(|| self.platform.cycles()).map(|(page, _)| page)
     }
 
-    /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if the reserve that
-    /// this thread used last has enough. If it says no, it has taken none, whatever it has stored.
+    /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if one such reserve
+    /// has enough. If it says no, it has taken none, whatever it has stored.
     #[inline(always)]
     pub fn try_grab_all<T>(
         &self,

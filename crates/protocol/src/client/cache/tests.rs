@@ -278,6 +278,36 @@ fn a_fast_grab_of_several_pages_gets_all_or_none() {
     assert_eq!(out[..2], [2, 3]);
 }
 
+/// Gives a client one more server, whose reserve has these pages.
+fn add_reserve(refiller: &Refiller, server: usize, pages: Vec<u32>) {
+    let server = ServerId::new(server);
+    refiller.add_server(server);
+    refiller.renewed(server, refiller.cache().platform().now());
+    refiller.refill(server, &mut placed(pages), &mut Vec::new());
+}
+
+#[test]
+fn a_fast_grab_moves_on_to_the_next_reserve_that_answers_and_has_enough() {
+    let (cache, refiller) = with_reserve(vec![1, 2]);
+    for (server, pages) in [(5, vec![3, 4, 5]), (6, vec![6]), (40, vec![7, 8, 9]), (41, vec![10])] {
+        add_reserve(&refiller, server, pages);
+    }
+    refiller.shut(ServerId::new(5));
+    let (cycles, mut out) = (|| cache.platform().cycles(), [0; 3]);
+    assert!(cache.try_grab_all(cycles, &mut out, Handle::index));
+    assert_eq!(out, [7, 8, 9]);
+    let rest = std::iter::from_fn(|| cache.try_grab()).map(Handle::index);
+    assert_eq!(Vec::from_iter(rest), [10, 1, 2, 6]);
+}
+
+#[test]
+fn a_fast_grab_does_not_move_on_after_an_eviction() {
+    let (cache, refiller) = with_reserve(vec![]);
+    add_reserve(&refiller, 5, vec![1]);
+    refiller.evict();
+    assert_eq!(cache.try_grab(), None);
+}
+
 #[test]
 fn the_fast_grab_stops_when_the_counter_starts_over_and_recovers_afterwards() {
     let (cache, refiller) = with_reserve(vec![1]);

@@ -1,4 +1,4 @@
-//! The fast path of a grab: one pop from the reserve that the thread used last.
+//! The fast path of a grab: one pop from one reserve, which is mostly the one that the thread used last.
 
 use std::hint::cold_path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,7 +29,7 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
     pub fn try_grab(&self, cycles: impl FnOnce() -> u64) -> Option<(Handle, u32)> {
         let (mut page, wrap) =
             ([Default::default()], |lease, page, tag| (Handle::new(lease, page), tag));
-        self.pop(self.server(cycles)?, 1, &mut page, wrap, false).map(|_| page[0])
+        self.pop(self.server(1, cycles)?, 1, &mut page, wrap, false).map(|_| page[0])
     }
 
     /// Fills `out` with what `wrap` makes of each page and its tag. If it says no, it has taken no page, whatever it
@@ -42,10 +42,7 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         mut wrap: impl FnMut(Handle, u32) -> T,
     ) -> bool {
         let (count, wrap) = (out.len(), |lease, page, tag| wrap(Handle::new(lease, page), tag));
-        let Some(server) = self.server(cycles).filter(|it| it.reserve.len() >= count) else {
-            cold_path();
-            return false;
-        };
+        let Some(server) = self.server(count, cycles) else { return false };
         self.state.shortage.waiters.note_size(count);
         self.pop(server, count, out, wrap, false).is_some()
     }
@@ -57,9 +54,9 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         ServerId::new(usize::from(choice.load(Relaxed)) % SERVERS_MAX)
     }
 
-    /// That server, unless a grab must take the slow path.
+    /// That server, or the next that has so many pages, unless a grab must take the slow path.
     #[inline(always)]
-    fn server(&self, cycles: impl FnOnce() -> u64) -> Option<&'a ServerCache> {
+    fn server(&self, pages: usize, cycles: impl FnOnce() -> u64) -> Option<&'a ServerCache> {
         let (state, platform) = (self.state, self.cache.platform());
         state.hint.prefetch(platform);
         let server = &state.servers[self.likely_server()];
@@ -68,11 +65,43 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         platform.preemption_point();
         // A thread that has just woken predicts no branch, so the path has few, and takes none.
         let news = u64::from(state.unreported.load(Relaxed)) | state.takes_from.load(Relaxed);
-        if (news != 0) | !server.is_answering(cycles()) {
+        if news != 0 {
             cold_path();
             return None;
         }
-        Some(server)
+        let cycles = cycles();
+        if server.can_serve(pages, cycles) {
+            return Some(server);
+        }
+        Self::another_server(self.cache, state, pages, cycles)
+    }
+
+    /// Moves the thread on, in the order of a [`Grab`](super::Grab). A busy client's reserves run out in turn, several
+    /// times a second, and the cold code of the slow path would take over 10 us each time.
+    #[cold]
+    #[inline(never)]
+    fn another_server(
+        cache: &'a Cache<P>,
+        state: &'a CacheState,
+        pages: usize,
+        cycles: u64,
+    ) -> Option<&'a ServerCache> {
+        if state.is_evicted.load(Relaxed) && !crate::planted!("evicted-grab-moves-on") {
+            return None;
+        }
+        let (first, mut found) = (Warm { cache, state }.likely_server(), None);
+        for number in state.members.ids() {
+            if (found.is_none() || number > first) && state.servers[number].can_serve(pages, cycles)
+            {
+                found = Some(number);
+                if number > first {
+                    break;
+                }
+            }
+        }
+        let number = found?;
+        state.choice_of(cache.platform().thread_hint()).store(number.get() as u16, Relaxed);
+        Some(&state.servers[number])
     }
 
     /// As [`Cache::pop`], and `wrap` also gets each page's tag.
