@@ -184,6 +184,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Threads that run at the same time end up at different reserves, and so at different cache lines.
     #[cold]
     pub(super) fn choose_another_server(&self) {
+        self.hint.forget_server();
         let current = self.likely_server();
         let members = self.server_numbers();
         let next = members.clone().find(|&number| number > current).or(members.min());
@@ -193,7 +194,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Has every thread try this server's reserve first.
     pub(super) fn choose_for_all(&self, server: ServerId) {
         self.choices.iter().for_each(|choice| choice.store(server.get() as u16, Relaxed));
-        self.hint.note(self.servers[server].reserve.next_address());
+        self.hint.note_server(&self.servers[server]);
     }
 
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.

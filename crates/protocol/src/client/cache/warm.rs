@@ -60,8 +60,6 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         let (state, platform) = (self.state, self.cache.platform());
         state.hint.prefetch(platform);
         let server = &state.servers[self.likely_server()];
-        // The second line says where the rings are.
-        platform.prefetch(std::ptr::from_ref(server).addr() + LINE_LEN);
         platform.preemption_point();
         // A thread that has just woken predicts no branch, so the path has few, and takes none.
         let news = u64::from(state.unreported.load(Relaxed)) | state.takes_from.load(Relaxed);
@@ -101,6 +99,7 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         }
         let number = found?;
         state.choice_of(cache.platform().thread_hint()).store(number.get() as u16, Relaxed);
+        state.hint.follow(&state.servers[number]);
         Some(&state.servers[number])
     }
 
@@ -132,7 +131,7 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         [2, 3].iter().for_each(|ahead| platform.prefetch(popped.next + ahead * LINE_LEN));
         if popped.end as usize % Hint::PAGES < popped.count {
             cold_path();
-            state.hint.note(popped.next);
+            state.hint.note_cell(popped.next);
         }
         if popped.left % POP_MAX < popped.count {
             cold_path();
