@@ -16,7 +16,10 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub const NONE: Copies = Copies { are_any: false, serials: SERIAL_BIT };
+    #[inline(always)]
+    pub fn none() -> Copies {
+        Copies { are_any: false, serials: SERIAL_BIT }
+    }
 
     #[inline(always)]
     pub fn add(&mut self, page: PageName, serial: u32) -> MaybeUninit<Handle> {
@@ -57,7 +60,7 @@ mod tests {
     /// Whether a grab of two pages ends well, and what its array then has. Each try copies two serial numbers.
     fn grab(tries: &[[u32; 2]], has_grabbed: bool) -> (bool, [u32; 2]) {
         let before = Handle { serial: 1, ..Handle::default() };
-        let (mut copies, mut places) = (Copies::NONE, [MaybeUninit::new(before); 2]);
+        let (mut copies, mut places) = (Copies::none(), [MaybeUninit::new(before); 2]);
         for serials in tries {
             places = serials.map(|serial| copies.add(PageName::default(), serial));
         }

@@ -143,7 +143,7 @@ unsafe fn try_grab_all(client: *const Client, pages: *mut Handle, count: usize) 
         let Client(reserves) = args::not_null(client, "client")?.as_ref();
         let out = args::array(pages, count, "pages")?;
         let places = std::slice::from_raw_parts_mut(out.as_ptr().cast(), count);
-        let mut copies = Copies::NONE;
+        let mut copies = Copies::none();
         let has_grabbed = reserves.try_grab_all(places, |page, serial| copies.add(page, serial));
         copies.settle(places, has_grabbed).map(|()| has_grabbed)
     }
