@@ -1,6 +1,6 @@
 # A warm grab touches few pages of memory
 
-**Status:** stands. The target is missed through C. The code is `Cache::try_grab_with`, `crates/ffi/src/grab.rs` and `crates/keelring/src/os/fork.rs`.
+**Status:** stands. The target is missed through C. [1420](1420-a-woken-grab-waits-for-two-misses.md) amends it. The code is `cache/warm.rs`, `crates/ffi/src/grab.rs` and `crates/keelring/src/os/fork.rs`.
 
 ## The problem
 

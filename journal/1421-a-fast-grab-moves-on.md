@@ -1,0 +1,38 @@
+# 1421. A fast grab moves on to the next reserve
+
+**Status:** stands. The code is `another_server` in `cache/warm.rs`.
+
+## The problem
+
+[1420](1420-a-woken-grab-waits-for-two-misses.md) made a woken grab in `tidewell` 40% shorter, and its misses stayed as they were. So misses do not only follow the time in grabs, as [570](570-several-pages-have-a-fast-path.md) held.
+The histograms of four fleets that ran side by side, with 4 million calls each, show why.
+
+| Calls that took, us | 6.4 to 12 | 12 to 25 | over 25 | Missed, % |
+|---|---|---|---|---|
+| C, before 1420 | 1,597 | 916 | 1,074 | 0.044 |
+| Rust, before 1420 | 1,616 | 321 | 750 | 0.025 |
+| C, with 1420's first two changes | 1,305 | 1,221 | 785 | 0.044 |
+| C, with this too | 99 | 253 | 767 | 0.024 |
+
+A client's four reserves run out in turn, and about nine times a second a grab found its own too short. It then took the slow path, only to pop from the next reserve. A profile put that at about 13 us, since all of its code and data are cold.
+Through Rust it mostly ended just under the 12 us of a miss, and through C often just over.
+
+## The choice
+
+The fast path now looks for the next server, in the slow path's order, that answers and has enough pages by itself. It makes that the thread's choice, and pops there. It does not after an eviction, and the planted bug `evicted-grab-moves-on` shows that.
+Everything else still takes the slow path: an unreported loss, a pause after a flush, a suspect server's pages, and pages from several reserves.
+
+One thing differs. A grab of several pages used to empty the short reserve first. Now the few pages stay there until a thread comes round again, as they do when a tick moves the workers on.
+
+| `tidewell` through C, in slices side by side: missed, % | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Before 1420 | 0.058 | 0.043 | 0.045 |
+| With 1420's first two changes | 0.063 | 0.054 | 0.046 |
+| **With the rest of 1420, and this** | **0.029** | **0.022** | **0.021** |
+
+In all these runs, at least 99.8% of the returns passed the ring.
+
+## What stands in the way
+
+The calls of over 25 us remain, and we take them for interrupts and preemptions. They follow the time in timed calls. Nearly 60% of the time in the shorter calls is in the warm ones of about 50 ns, of which `--via nothing` takes 30.
+In the library's grab of one page, the CAS has 23% of the samples, and the reading of the cycle counter 20%.
