@@ -32,6 +32,17 @@ One thing differs. A grab of several pages used to empty the short reserve first
 
 In all these runs, at least 99.8% of the returns passed the ring.
 
+A nearly full pool gains more. These are two runs of `scarce`, before 1420 and with both entries. We did not time the entries apart there.
+
+| | Before | Now |
+|---|---|---|
+| Missed, % | 0.13, 0.15 | 0.047, 0.054 |
+| Median; p99, us | 0.18; 3.7 and 3.6 | 0.06; 1.6 and 1.5 |
+| Returns that passed the ring, % | 20, 20 | 22, 21 |
+| The background's cores; all cores | 0.32, 0.32; 1.16, 1.16 | **0.35, 0.35**; 1.07, 1.06 |
+
+We do not know why the background takes 9% more there. Small reserves that change rings often would explain it.
+
 ## What stands in the way
 
 The calls of over 25 us remain, and we take them for interrupts and preemptions. They follow the time in timed calls. Nearly 60% of the time in the shorter calls is in the warm ones of about 50 ns, of which `--via nothing` takes 30.
