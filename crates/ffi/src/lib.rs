@@ -12,9 +12,9 @@
 
 mod args;
 mod client;
+mod copies;
 mod grab;
 mod handle;
-mod hints;
 mod message;
 mod parcels;
 mod queue;

@@ -32,7 +32,12 @@ impl CycleCounter {
     /// The count now.
     #[inline]
     pub fn cycles(&self) -> u64 {
-        self.is_trusted.then(read_tsc).flatten().unwrap_or_else(nanoseconds)
+        if self.is_trusted
+            && let Some(cycles) = read_tsc()
+        {
+            return cycles;
+        }
+        nanoseconds()
     }
 }
 
