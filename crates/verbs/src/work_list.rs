@@ -163,6 +163,25 @@ impl WorkList {
         self.push(address, Op::Write { len: narrow(self.payload[start..].len()) });
     }
 
+    /// Adds a WRITE of the next `len` of these bytes at each address, until none is left. A list's first bytes are not copied.
+    ///
+    /// # Panics
+    ///
+    /// The addresses run out first.
+    pub fn write_all(
+        &mut self,
+        addresses: impl IntoIterator<Item = u64>,
+        len: usize,
+        bytes: Vec<u8>,
+    ) {
+        let mut addresses = addresses.into_iter();
+        for piece in bytes.chunks(len) {
+            let address = addresses.next().expect("each piece has an address");
+            self.push(address, Op::Write { len: narrow(piece.len()) });
+        }
+        if self.payload.is_empty() { self.payload = bytes } else { self.payload.extend(bytes) }
+    }
+
     /// Makes room for WRITEs of so many more bytes.
     pub fn reserve(&mut self, len: usize) {
         self.payload.reserve_exact(len);

@@ -68,7 +68,8 @@ fn fill(pool: &str, len: u64, in_group: u64, groups: u64) -> Result<()> {
             let keys = Vec::from_iter(own.map(|_| key(fastrand::u64(..), len, in_group)));
             for keys in keys.chunks(at_once) {
                 let all = Vec::from_iter(keys.iter().map(|key| bytes(key)));
-                let parcels = Vec::from_iter(keys.iter().zip(&all).map(|it| (&it.0[..], &it.1[..])));
+                let parcels =
+                    Vec::from_iter(keys.iter().zip(&all).map(|it| (&it.0[..], &it.1[..])));
                 group.put_many(&parcels, StoreOptions::default().with_copies(2))?;
             }
         }

@@ -28,6 +28,8 @@ const WINDOW_FIRST: usize = 32 << 10;
 const WINDOW_MIN: usize = 4 << 10;
 /// A whole [`CHUNK`] fits in this, with its verbs.
 const WINDOW_MAX: usize = CHUNK + CHUNK / 8;
+/// The most once it is [widened](Connection::widen_window). That fills a link of 400 MiB/s whose round trips take 20 ms.
+const WIDE_WINDOW_MAX: usize = 8 * WINDOW_MAX;
 
 /// After this long, a measurement says nothing about the link.
 const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
@@ -54,6 +56,7 @@ pub(super) struct Window {
     /// Whoever has the turn may post.
     turns: Rc<Turns>,
     len: Cell<usize>,
+    len_max: Cell<usize>,
     measured_at: Cell<Option<Instant>>,
     /// The bytes that have been posted and are not known to have arrived.
     in_flight: Cell<usize>,
@@ -66,12 +69,17 @@ pub(super) struct Window {
 impl Window {
     pub fn new() -> Window {
         let (measured_at, in_flight, busy, drains) = Default::default();
-        let (turns, len) = (Turns::new(1), Cell::new(WINDOW_FIRST));
-        Window { turns, len, measured_at, in_flight, busy, drains }
+        let (turns, len, len_max) = (Turns::new(1), WINDOW_FIRST.into(), WINDOW_MAX.into());
+        Window { turns, len, len_max, measured_at, in_flight, busy, drains }
     }
 }
 
 impl Connection {
+    /// Lets the window grow further, for a thread that reads in bulk and serves no grabs. [`WINDOW_TIME`] still bounds it.
+    pub fn widen_window(&self) {
+        self.window.len_max.set(WIDE_WINDOW_MAX);
+    }
+
     /// Posts READs as the window allows, in several pieces if need be. They keep their order.
     pub(super) async fn post_paced(&self, work: WorkList, rank: u8) -> Result<Replies, Fault> {
         let (window, position) = (&self.window, self.window.turns.position(rank));
@@ -140,7 +148,7 @@ impl Connection {
         }
         let took = (drained_at - since).saturating_sub(distance).max(Duration::from_nanos(1));
         let carried = (bytes as f64 * WINDOW_TIME.div_duration_f64(took)) as usize;
-        let most = WINDOW_MAX.min(window.len.get().max(GROWTH_MAX * bytes));
+        let most = window.len_max.get().min(window.len.get().max(GROWTH_MAX * bytes));
         window.len.set(carried.clamp(WINDOW_MIN, most));
         window.measured_at.set(Some(self.now()));
         self.link.has_carried(bytes, took);

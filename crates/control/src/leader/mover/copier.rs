@@ -1,6 +1,8 @@
 //! A *copier* is a seat that the leader holds as any client would, to seal moved parts and indexes, and to free garbage.
 //! It has a session of its own, whose keep-alive stops its late WRITEs. A crash leaves that seat to a reclaimer.
 
+mod flight;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use keelring_verbs::WorkList;
 
 use super::sight::{room, slot_of, spot_of};
 use crate::leader::Leader;
+use flight::{Flight, Pace};
 use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
 use keelring_protocol::client::parcels::moves::{self, Claimed, parts_per_commit};
 use keelring_protocol::client::parcels::{Reach, heads};
@@ -28,9 +31,6 @@ const BOOKING: u64 = 1;
 
 /// How long a copier waits before it repeats a step that has lost a race.
 const RETRY: Duration = Duration::from_millis(5);
-
-/// A copy's steps grow while they take less than this, and otherwise shrink. A renewal may wait behind one.
-const STEP_TIME: Duration = Duration::from_millis(50);
 
 /// For so long at a time a copier keeps a seat that the wardens' other jobs may be waiting for.
 const TURN: Duration = Duration::from_secs(1);
@@ -58,10 +58,7 @@ pub(super) struct Need {
 pub(super) struct Copier {
     conn: Connection,
     seat: Seat,
-    /// How many pages the next step of a copy has.
-    stride: usize,
-    /// For how long its WRITEs have waited beyond their round trips.
-    pub backlog: Duration,
+    pub pace: Pace,
     /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
     may_take_from_a_drain: bool,
     turn_ends_at: Instant,
@@ -103,9 +100,8 @@ impl Copier {
         // All that we have found was found while we led, so no later leader's moved part passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
-        let (backlog, turn_ends_at) = (Duration::ZERO, conn.now() + TURN);
-        let mut copier =
-            Copier { conn, seat, stride: 4, backlog, may_take_from_a_drain: false, turn_ends_at };
+        let (pace, turn_ends_at) = (Pace::default(), conn.now() + TURN);
+        let mut copier = Copier { conn, seat, pace, may_take_from_a_drain: false, turn_ends_at };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
             _ => Ok(work(&mut copier).await?),
@@ -177,39 +173,44 @@ impl Copier {
         ends: &[usize],
         source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
     ) -> Result<Option<Vec<HeldPage>>, Fault> {
-        let (Copier { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
+        let Copier { conn, seat, pace, .. } = self;
         let (mut count, until) = (ends.last().copied().unwrap_or(0), conn.now() + FILL_TIME);
-        while done < count {
-            let range = done..count.min(done + *stride);
-            // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
-            let (read, renews) =
-                (source(range.clone()), !planted!("copier-writes-without-a-lease"));
-            let bytes = if renews {
-                seat.keep_during(conn, async { Ok(read.await) }).await?
-            } else {
-                read.await
+        let (mut flight, mut posted, mut has_failed) = (Flight::new(conn, pace), 0, false);
+        // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
+        let renews = !planted!("copier-writes-without-a-lease");
+        while flight.written < count {
+            while let Some(step) = flight.room().filter(|_| flight.asked < count) {
+                let range = flight.asked..count.min(flight.asked + step);
+                flight.read(range.len(), source(range));
+            }
+            let Some(bytes) = flight.arrived.pop_front_if(|_| posted < count) else {
+                match renews {
+                    true => seat.keep_during(conn, flight.advance()).await?,
+                    false => flight.advance().await?,
+                }
+                let is_late = conn.now() > until && flight.written > 0 && !has_failed;
+                if is_late && !planted!("slow-load-is-sealed-whole") {
+                    count = ends[ends.partition_point(|&end| end < posted)];
+                }
+                continue;
             };
-            let Some(bytes) = bytes else { return Ok(None) };
+            // No WRITE is left under way, since the pages serve the next copy.
+            let Some(mut bytes) = bytes else {
+                (count, has_failed) = (posted, true);
+                continue;
+            };
             let due = |seat: &Seat| seat.renewal_at(conn).min(seat.renewed_at() + WRITE_AGE_MAX);
             while renews && (seat.must_renew_first(conn) || conn.now() >= due(seat)) {
-                seat.renew(conn).await?;
+                flight.beside(seat.renew(conn)).await?;
             }
-            let (mut work, began) = (WorkList::labelled("move.write"), conn.now());
-            work.reserve(bytes.len());
-            for (page, bytes) in seat.arrived[range.clone()].iter().zip(bytes.chunks(PAGE_SIZE)) {
-                work.write(conn.layout.page(page.index()), bytes);
-            }
-            seat.keep_during(conn, conn.post(work)).await?;
-            *backlog += (conn.now() - began).saturating_sub(2 * conn.round_trips.get().least);
-            let is_prompt = conn.now() - began < STEP_TIME + conn.round_trips.get().least;
-            *stride = if is_prompt { (*stride).max(2 * range.len()) } else { *stride / 2 }
-                .clamp(1, Part::PAGES_MAX);
-            done = range.end;
-            if conn.now() > until && !planted!("slow-load-is-sealed-whole") {
-                count = ends[ends.partition_point(|&end| end < done)];
-            }
+            bytes.truncate((count - posted) * PAGE_SIZE);
+            let mut work = WorkList::labelled("move.write");
+            let pages = seat.arrived[posted..].iter().map(|page| conn.layout.page(page.index()));
+            posted += bytes.len().div_ceil(PAGE_SIZE);
+            work.write_all(pages, PAGE_SIZE, bytes);
+            flight.write(work);
         }
-        Ok(Some(seat.arrived.drain(..count).collect()))
+        Ok((!has_failed).then(|| seat.arrived.drain(..count).collect()))
     }
 
     /// How many pages a part may need beside its own.

@@ -192,7 +192,7 @@ impl Mover<'_> {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = copier.during(self.shares(&load, server)).await??;
                 let refused = self.carry(copier, host, &shares, &mut load, all).await?;
-                self.sight.note_backlog(server, std::mem::take(&mut copier.backlog));
+                self.sight.note_backlog(server, std::mem::take(&mut copier.pace.backlog));
                 if !all.moved_parts.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }
@@ -260,6 +260,7 @@ impl Mover<'_> {
     ) -> Result<Vec<GroupId>, Fault> {
         let share = |kind: Kind| shares.get(&(kind.group, kind.copies)).copied();
         let from = &self.sight.conns[&load[0].0.from];
+        from.widen_window();
         let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
         let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
         let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
