@@ -22,6 +22,13 @@ pub(super) struct Job {
     pub len: u64,
 }
 
+impl Job {
+    /// About how many pages its part has.
+    fn pages(&self) -> usize {
+        (self.len as usize).div_ceil(PAGE_SIZE).min(Part::SUMMED_PAGES_MAX)
+    }
+}
+
 /// What the jobs have in common that can be sealed together. Repairs come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Kind {
@@ -49,23 +56,27 @@ impl Kind {
 pub(super) type Load = Vec<(Kind, Job)>;
 
 #[derive(Default)]
-pub(super) struct Jobs(BTreeMap<Kind, Vec<Job>>);
+pub(super) struct Jobs {
+    kinds: BTreeMap<Kind, Vec<Job>>,
+    /// The sources take turns, and this one is next.
+    next_source: usize,
+}
 
 impl Jobs {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.kinds.is_empty()
     }
 
     pub fn len(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.kinds.values().map(Vec::len).sum()
     }
 
     pub fn has_repairs(&self) -> bool {
-        self.0.keys().any(|kind| !kind.replaces_source)
+        self.kinds.keys().any(|kind| !kind.replaces_source)
     }
 
     pub fn names(&self) -> impl Iterator<Item = Name> {
-        self.0.values().flatten().map(|job| job.name)
+        self.kinds.values().flatten().map(|job| job.name)
     }
 
     /// The groups that have a pair without two sound copies in two racks. A drain alone leaves a pair whole.
@@ -76,7 +87,7 @@ impl Jobs {
                 && kind.kept.is_some_and(|kept| map.are_apart(kept, kind.from))
                 && !planted!("drain-keeps-a-repair-open")
         };
-        let pairs = self.0.keys().filter(|kind| kind.copies == Copies::Two);
+        let pairs = self.kinds.keys().filter(|kind| kind.copies == Copies::Two);
         pairs.filter(move |kind| !only_drains(kind)).map(|kind| kind.group)
     }
 
@@ -86,41 +97,56 @@ impl Jobs {
             kind.kept.is_some_and(|kept| !map.are_apart(kept, kind.from))
                 && !planted!("shared-rack-is-not-counted")
         };
-        let urgent = self.0.iter().filter(|(kind, _)| !kind.replaces_source || shares_a_rack(kind));
+        let urgent =
+            self.kinds.iter().filter(|(kind, _)| !kind.replaces_source || shares_a_rack(kind));
         urgent.flat_map(|(kind, jobs)| jobs.iter().map(|it| (kind.group, it.name.nonce))).collect()
     }
 
     pub fn add(&mut self, jobs: impl IntoIterator<Item = (Kind, Job)>) {
-        jobs.into_iter().for_each(|(kind, job)| self.0.entry(kind).or_default().push(job));
+        jobs.into_iter().for_each(|(kind, job)| self.kinds.entry(kind).or_default().push(job));
     }
 
     pub fn append(&mut self, other: Jobs) {
-        other.0.into_iter().for_each(|(kind, jobs)| self.0.entry(kind).or_default().extend(jobs));
+        other
+            .kinds
+            .into_iter()
+            .for_each(|(kind, jobs)| self.kinds.entry(kind).or_default().extend(jobs));
     }
 
-    /// Takes some jobs whose moved parts may lie on this server, and that it `wants`. At least so many are `left`.
+    /// Takes some jobs whose moved parts may lie on this server, and that it `wants`. At least so many are `left`,
+    /// and they have about so many `pages` at most.
     pub fn take(
         &mut self,
         map: &Map,
         host: usize,
-        left: usize,
+        (left, mut pages): (usize, usize),
         wants: impl Fn(&Kind) -> bool,
     ) -> Load {
         let most = PARTS_AT_ONCE.min(self.len().saturating_sub(left));
         let suits = |kind: &Kind| kind.suits(map, host) && wants(kind);
-        let (first, mut load) = (self.0.keys().copied().find(suits), Load::new());
-        let source = |kind: Kind| (kind.replaces_source, kind.from);
+        let source = |kind: Kind| (kind.replaces_source, kind.from < self.next_source, kind.from);
+        let (mut first, mut load) = (None, Load::new());
+        for &kind in self.kinds.keys() {
+            if first.is_none_or(|it| source(kind) < source(it)) && suits(&kind) {
+                first = Some(kind);
+            }
+        }
         let alike = self
-            .0
+            .kinds
             .iter_mut()
             .filter(|(it, _)| first.map(source) == Some(source(**it)) && suits(it));
         for (&kind, jobs) in
             alike.take(if planted!("load-has-one-group") { 1 } else { KINDS_AT_ONCE })
         {
-            let left = jobs.len().saturating_sub(most - load.len());
-            load.extend(jobs.drain(left..).map(|job| (kind, job)));
+            let start = load.len();
+            while let Some(job) = jobs.pop_if(|_| load.len() < most && pages > 0) {
+                pages = pages.saturating_sub(job.pages());
+                load.push((kind, job));
+            }
+            load[start..].reverse();
         }
-        self.0.retain(|_, jobs| !jobs.is_empty());
+        self.next_source = first.map_or(self.next_source, |it| it.from + 1);
+        self.kinds.retain(|_, jobs| !jobs.is_empty());
         load
     }
 
@@ -136,7 +162,7 @@ impl Jobs {
         let hosts = Vec::from_iter(
             hosts.iter().map(|&at| (at, sight.is_slow(at), room(&sight.conns[&at]))),
         );
-        for (kind, mut jobs) in std::mem::take(&mut self.0) {
+        for (kind, mut jobs) in std::mem::take(&mut self.kinds) {
             let kind = Kind { to: None, ..kind };
             let hosts = Vec::from_iter(
                 hosts.iter().filter(|it| kind.replaces_source && kind.suits(&sight.map, it.0)),

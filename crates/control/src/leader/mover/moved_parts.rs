@@ -4,6 +4,7 @@ mod sources;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -14,6 +15,7 @@ use super::bookings::Plan;
 use super::copier::{Copier, Need};
 use super::jobs::{Job, Jobs, Kind, Load};
 use super::sight::{PARTS_AT_ONCE, fetch, room};
+use keelring_protocol::base::turns::Turns;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
 use keelring_protocol::map::groups::{Change, Entered, INDEXES};
@@ -29,8 +31,12 @@ const GIVE_WAY: Duration = Duration::from_millis(50);
 /// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
 const RATE: f64 = 1e9;
 
-/// How many servers get moved parts at once, and about how many pages each gets in one go.
-const COPIERS: usize = 4;
+/// How many servers get moved parts at once, and for how many of them pages are under way. The others' round trips for
+/// batches and seals leave the link free.
+pub(super) const COPIERS: usize = 8;
+const FILLS: usize = 4;
+
+/// About how many pages a host gets in one go.
 const LOAD: usize = 4096;
 
 /// A part that has been sealed for a job.
@@ -76,6 +82,7 @@ struct Copying<'a> {
     needs: BTreeMap<usize, Need>,
     /// When the first load was taken that gave a moved part. So hosts that are slow to refuse use up only their own time.
     began: Cell<Option<Instant>>,
+    fills: Rc<Turns>,
     /// When the rate allows the next page to be read.
     next_at: Cell<Instant>,
     /// Whether a host may have missed jobs because another had them in hand.
@@ -105,8 +112,8 @@ impl Mover<'_> {
         hosts.retain(|at| room(&self.sight.conns[at]) >= least);
         let ((moved_parts, began, has_offered), next_at) =
             (Default::default(), self.leader.now().into());
-        let all =
-            Copying { jobs: jobs.into(), moved_parts, left, needs, began, next_at, has_offered };
+        let (jobs, fills) = (jobs.into(), Turns::new(FILLS));
+        let all = Copying { jobs, moved_parts, left, needs, began, fills, next_at, has_offered };
         let sources =
             self.sight.conns.keys().copied().filter(|_| !planted!("slow-source-holds-a-round-up"));
         let slow_sources = Vec::from_iter(sources.filter(|&at| self.sight.is_slow(at)));
@@ -169,7 +176,10 @@ impl Mover<'_> {
         let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
         let wants =
             |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
-        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, all.left, wants);
+        // A host that is nearly full picks the parts that fit from as many as it can.
+        let is_roomy = room(&self.sight.conns[&host.server]) > 4 * LOAD;
+        let most = (all.left, if is_roomy { LOAD } else { usize::MAX });
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, most, wants);
         host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
         all.has_offered.update(|has| has || !host.load.is_empty());
@@ -300,7 +310,9 @@ impl Mover<'_> {
             self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
             self.read_sources(&sources[pages]).await
         };
+        let turn = copier.during(all.fills.take()).await?;
         let Some(filled) = copier.fill(&ends, source).await? else { return Ok(refused) };
+        drop(turn);
         let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
         load.extend(unfilled.map(|(job, ..)| job));
         let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
