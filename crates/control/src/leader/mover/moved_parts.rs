@@ -348,29 +348,28 @@ impl Mover<'_> {
         moved_parts: &[MovedPart],
         told: &BTreeSet<usize>,
     ) -> Vec<bool> {
-        let loads = moved_parts.chunk_by(|one, other| {
-            (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
-        });
-        let check = async |load: &[MovedPart]| {
-            let read = async |place: fn(&MovedPart) -> Spot| {
-                let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
-                fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
-                    .await
-                    .unwrap_or_default()
-            };
-            let (sources, copies) = (read(|it| it.job.source).await, read(|it| it.spot).await);
-            let is_told = told.contains(&load[0].kind.from) || planted!("move-holds-no-free");
-            let is_same = |parts: &[Option<Part>], at: usize| matches!(parts.get(at), Some(Some(it)) if it.is_abandoned == load[at].is_abandoned);
-            Vec::from_iter((0..load.len()).map(|at| {
-                is_told && is_same(&sources, at) && is_same(&copies, at)
-                    || planted!("source-is-not-read-again")
+        let both = |(at, it): (usize, &MovedPart)| [(it.job.source, at), (it.spot, at)];
+        let mut places = Vec::from_iter(moved_parts.iter().enumerate().flat_map(both));
+        places.sort_by_key(|(spot, _)| spot.server());
+        let changed = async |places: &[(Spot, usize)]| {
+            let wanted = places.iter().map(|&(spot, at)| (spot, moved_parts[at].job.name.nonce));
+            let conn = &self.sight.conns[&places[0].0.server()];
+            let mut found =
+                fetch(conn, &Vec::from_iter(wanted)).await.unwrap_or_default().into_iter();
+            Vec::from_iter(places.iter().map(|&(_, at)| at).filter(|&at| {
+                found
+                    .next()
+                    .flatten()
+                    .is_none_or(|it| it.is_abandoned != moved_parts[at].is_abandoned)
             }))
         };
-        stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
-            .map(check)
-            .buffered(COPIERS)
-            .concat()
-            .await
+        let servers = places.chunk_by(|one, other| one.0.server() == other.0.server());
+        let reads = stream::iter(servers.flat_map(|it| it.chunks(PARTS_AT_ONCE))).map(changed);
+        let changed = BTreeSet::from_iter(reads.buffer_unordered(COPIERS).concat().await);
+        Vec::from_iter(moved_parts.iter().enumerate().map(|(at, it)| {
+            let is_told = told.contains(&it.kind.from) || planted!("move-holds-no-free");
+            is_told && !changed.contains(&at) || planted!("source-is-not-read-again")
+        }))
     }
 
     pub(super) async fn group_of_indexes(&self) -> Result<GroupId, Deposed> {

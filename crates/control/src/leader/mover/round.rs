@@ -249,26 +249,39 @@ impl Mover<'_> {
             (!lasting.contains(at), self.sight.is_slow(*at), !keepers.contains(at))
         });
         loop {
-            let spread = |more: Option<usize>| {
-                self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
-            };
-            if is_urgent && spread(None).0 > 1 {
-                hosts.retain(|&at| !self.sight.is_slow(at));
+            // Those that would be tried one after another, if none failed, are tried together.
+            let mut chosen = Vec::new();
+            loop {
+                let spread = |more: Option<usize>| {
+                    let all = copies.keys().chain(&chosen).copied().chain(more);
+                    self.sight.spread_of(&Vec::from_iter(all))
+                };
+                let skips_the_slow = is_urgent && spread(None).0 > 1;
+                let left = hosts.iter().filter(|&&at| !(skips_the_slow && self.sight.is_slow(at)));
+                let best = left.rev().copied().max_by_key(|&at| spread(Some(at)));
+                let Some(host) = best.filter(|_| spread(best) > spread(None)) else { break };
+                hosts.retain(|&at| at != host);
+                chosen.push(host);
             }
-            let best = hosts.iter().rev().copied().max_by_key(|&at| spread(Some(at)));
-            let Some(host) = best.filter(|_| spread(best) > spread(None)) else {
+            if chosen.is_empty() {
                 return Ok(copies.into_values().collect());
-            };
-            hosts.retain(|&at| at != host);
-            let Some(share) = self.share(group, host, Copies::One).await? else { continue };
-            let booking = self.bookings.take(number, host);
-            let work = async |it: &mut Copier| {
-                Ok((it.redeem(&booking).await?, it.store(share, nonce, bytes).await?))
-            };
-            let (is_redeemed, copy) =
-                Copier::on(self.leader, &self.sight.conns[&host], work).await.unwrap_or_default();
-            self.swept.retain(|&at| at != host || is_redeemed && copy.is_some());
-            copies.extend(copy.map(|it| (host, it)));
+            }
+            let stores = chosen.iter().map(async |&host| {
+                let Some(share) = self.share(group, host, Copies::One).await? else {
+                    return Ok(None);
+                };
+                let booking = self.bookings.take(number, host);
+                let work = async |it: &mut Copier| {
+                    Ok((it.redeem(&booking).await?, it.store(share, nonce, bytes).await?))
+                };
+                let outcome = Copier::on(self.leader, &self.sight.conns[&host], work).await;
+                Ok::<_, Deposed>(Some((host, outcome.unwrap_or_default())))
+            });
+            for outcome in join_all(stores).await {
+                let Some((host, (is_redeemed, copy))) = outcome? else { continue };
+                self.swept.retain(|&at| at != host || is_redeemed && copy.is_some());
+                copies.extend(copy.map(|it| (host, it)));
+            }
         }
     }
 
