@@ -14,6 +14,7 @@
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
 //! or the freer sees step 2 or 5, and begins again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
@@ -22,12 +23,16 @@ use super::Mover;
 use super::copier::Copier;
 use super::indexes::Loaded;
 use super::jobs::Jobs;
-use super::moved_parts::MovedPart;
+use super::moved_parts::{COPIERS, MovedPart};
 use crate::moved_parts::parts_of;
 use keelring_protocol::council::Deposed;
-use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Spot};
+use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Name, ServerState, Spot};
 use keelring_protocol::map::{self, Command, Order};
-use keelring_protocol::planted;
+use keelring_protocol::{Connection, planted};
+
+/// So many parts to free are worth a copier, and a server has so many seats for each that it gets.
+const LOT: usize = 128;
+const SEATS_PER_COPIER: usize = 8;
 
 impl MovedPart {
     fn forwarding(&self) -> usize {
@@ -291,9 +296,8 @@ impl Mover<'_> {
         let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(
             async |parts| {
                 let conn = &self.sight.conns[&parts[0].link.server.into()];
-                let free = Copier::on(self.leader, conn, async |it| it.free(parts).await);
                 let is_told = map::publish(conn, &self.sight.map).await.is_ok();
-                (conn.server, if is_told { free.await.ok() } else { None })
+                (conn.server, if is_told { Some(self.free(conn, parts).await) } else { None })
             },
         );
         for (server, outcome) in join_all(frees).await {
@@ -301,6 +305,30 @@ impl Mover<'_> {
             self.swept.retain(|&at| at != server || are_gone);
             self.indexes.wrecks.extend(damaged.into_iter().map(|(spot, _)| spot));
         }
+    }
+
+    /// Frees parts on one server, and gives what [`Copier::free`] does. A seat frees only a few in three round trips. So
+    /// on a draining server, whose seats clients no longer need, there are as many copiers as have sealed the moved parts.
+    async fn free(&self, conn: &Connection, parts: &[Spot]) -> (bool, Vec<(Spot, Name)>) {
+        let drains = self.sight.map.server_state(conn.server) == ServerState::Draining;
+        let seats = conn.layout.geometry.client_seats() as usize / SEATS_PER_COPIER;
+        let most =
+            if drains && !planted!("one-seat-frees-a-drain") { seats.clamp(1, COPIERS) } else { 1 };
+        let (lots, damaged) = (RefCell::new(parts.chunks(LOT)), RefCell::new(Vec::new()));
+        let next = || lots.borrow_mut().next();
+        let work = async |copier: &mut Copier| {
+            let mut are_all_gone = true;
+            while let Some(lot) = next() {
+                let (are_gone, wrecks) = copier.free(lot).await?;
+                are_all_gone &= are_gone;
+                damaged.borrow_mut().extend(wrecks);
+            }
+            Ok(are_all_gone)
+        };
+        let copiers =
+            (0..most.min(parts.len().div_ceil(LOT))).map(|_| Copier::on(self.leader, conn, &work));
+        let are_gone = join_all(copiers).await.into_iter().all(|it| it == Ok(true));
+        (are_gone, damaged.into_inner())
     }
 
     /// Commits what `change` makes of each server's forwarding, if that is news. Gives the servers that have it then.
