@@ -10,7 +10,8 @@ use keelring_verbs::WorkList;
 
 use super::sight::{room, slot_of, spot_of};
 use crate::leader::Leader;
-use flight::{Flight, Pace};
+use flight::Flight;
+pub(super) use flight::Pace;
 use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
 use keelring_protocol::client::parcels::moves::{self, Claimed, parts_per_commit};
 use keelring_protocol::client::parcels::{Reach, heads};
@@ -39,6 +40,9 @@ const TURN: Duration = Duration::from_secs(1);
 /// break loses all that is not sealed.
 const FILL_TIME: Duration = Duration::from_secs(2);
 
+/// A server has so many free seats for each further copier.
+const FREE_SEATS_EACH: usize = 8;
+
 /// Whether a copier's seat can still commit anything.
 pub(super) async fn has_copier(conn: &Connection) -> Result<bool, Fault> {
     let words = conn.read_lease_words(steps::ORPHANS).await?;
@@ -46,6 +50,12 @@ pub(super) async fn has_copier(conn: &Connection) -> Result<bool, Fault> {
     Ok(seats.any(|(holder, word)| {
         holder.names(ID) && !matches!(word.state, SeatState::Free | SeatState::Quarantined)
     }))
+}
+
+/// How many further copiers a server can seat. They leave most free seats to clients.
+pub(super) async fn spare_seats(conn: &Connection) -> usize {
+    let words = conn.read_lease_words(steps::ORPHANS).await.unwrap_or_default();
+    words.iter().filter(|it| it.state == SeatState::Free).count() / FREE_SEATS_EACH
 }
 
 /// The room that a booking takes.
@@ -59,6 +69,8 @@ pub(super) struct Copier {
     conn: Connection,
     seat: Seat,
     pub pace: Pace,
+    /// For how long it has filled pages, or waited for its turn to.
+    pub filling: Duration,
     /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
     may_take_from_a_drain: bool,
     turn_ends_at: Instant,
@@ -101,7 +113,14 @@ impl Copier {
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
         let (pace, turn_ends_at) = (Pace::default(), conn.now() + TURN);
-        let mut copier = Copier { conn, seat, pace, may_take_from_a_drain: false, turn_ends_at };
+        let mut copier = Copier {
+            conn,
+            seat,
+            pace,
+            filling: Duration::ZERO,
+            may_take_from_a_drain: false,
+            turn_ends_at,
+        };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
             _ => Ok(work(&mut copier).await?),

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
 use super::bookings::Plan;
-use super::copier::{Copier, Need};
+use super::copier::{Copier, Need, Pace, spare_seats};
 use super::jobs::{Job, Jobs, Kind, Load};
 use super::sight::{PARTS_AT_ONCE, fetch, room};
 use keelring_protocol::base::turns::Turns;
@@ -36,6 +36,9 @@ const RATE: f64 = 1e9;
 pub(super) const COPIERS: usize = 8;
 const FILLS: usize = 4;
 
+/// The most copiers on one host. A seat seals only a few parts, of one group, in four round trips.
+pub(super) const CREW: usize = 4;
+
 /// About how many pages a host gets in one go.
 const LOAD: usize = 4096;
 
@@ -58,6 +61,7 @@ struct Filled {
 type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
 
 /// A server that may get moved parts in this round.
+#[derive(Clone)]
 struct Host<'a> {
     server: usize,
     /// The servers from which it takes nothing.
@@ -70,6 +74,9 @@ struct Host<'a> {
     load: Load,
     /// For how much longer it is offered jobs.
     time_left: Duration,
+    pace: Pace,
+    /// How many copiers it has. One that mostly waits for round trips is replaced by several.
+    crew: usize,
 }
 
 /// What the copiers of one round share.
@@ -148,25 +155,60 @@ impl Mover<'_> {
             share: None,
             load: Load::new(),
             time_left: ROUND,
+            pace: Pace::default(),
+            crew: 1,
         };
         let mut hosts = Vec::from_iter(servers.iter().copied().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
-            let copiers = stream::iter(std::mem::take(&mut hosts))
-                .map(async |mut host| (self.copy_to(&mut host, all).await, host));
-            for (outcome, host) in copiers.buffer_unordered(COPIERS).collect::<Vec<_>>().await {
-                if outcome.is_ok() {
-                    hosts.push(host);
-                    continue;
-                }
-                self.swept.remove(&host.server);
-                if !planted!("failed-host-keeps-its-jobs") {
-                    all.jobs.borrow_mut().add(host.load);
+            let crews = stream::iter(std::mem::take(&mut hosts)).map(|host| self.employ(host, all));
+            for crew in crews.buffer_unordered(COPIERS).collect::<Vec<_>>().await {
+                let (done, failed): (Vec<_>, Vec<_>) =
+                    crew.into_iter().partition(|it| it.0.is_ok());
+                let host = done.into_iter().map(|it| it.1).reduce(|mut one, other| {
+                    one.refused.extend(other.refused);
+                    Host { time_left: one.time_left.min(other.time_left), crew: 1, ..one }
+                });
+                hosts.extend(host.filter(|_| failed.is_empty()));
+                for (_, host) in failed {
+                    self.swept.remove(&host.server);
+                    if !planted!("failed-host-keeps-its-jobs") {
+                        all.jobs.borrow_mut().add(host.load);
+                    }
                 }
             }
             if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
                 return;
             }
+        }
+    }
+
+    /// Copies to one host, and says how each of its copiers has ended.
+    async fn employ<'h>(
+        &self,
+        host: Host<'h>,
+        all: &Copying<'_>,
+    ) -> Vec<(Result<(), Fault>, Host<'h>)> {
+        let copy = async |mut host| (self.copy_to(&mut host, all).await, host);
+        match copy(host).await {
+            (Ok(()), host) if host.crew > 1 => {
+                join_all(vec![host.clone(); host.crew].into_iter().map(copy)).await
+            }
+            alone => vec![alone],
+        }
+    }
+
+    /// Whether a host has room for the loads of a whole crew, and for as much again.
+    fn is_roomy(&self, server: usize) -> bool {
+        room(&self.sight.conns[&server]) > 2 * CREW * LOAD
+    }
+
+    /// How many copiers would keep pages on their way to a host, if one `took` so long for a load.
+    async fn crew_for(&self, server: usize, took: Duration, filling: Duration) -> usize {
+        let wanted = (took.div_duration_f64(filling).round() as usize).min(CREW);
+        match wanted > 1 && !planted!("host-has-one-copier") {
+            true => wanted.min(1 + spare_seats(&self.sight.conns[&server]).await),
+            false => 1,
         }
     }
 
@@ -177,15 +219,14 @@ impl Mover<'_> {
         let wants =
             |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
         // A host that is nearly full picks the parts that fit from as many as it can.
-        let is_roomy = room(&self.sight.conns[&host.server]) > 4 * LOAD;
-        let most = (all.left, if is_roomy { LOAD } else { usize::MAX });
+        let most = (all.left, if self.is_roomy(host.server) { LOAD } else { usize::MAX });
         let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, most, wants);
         host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
         all.has_offered.update(|has| has || !host.load.is_empty());
     }
 
-    /// A fault leaves the host with its load, which other hosts can still take.
+    /// A fault leaves the host with its load, which other hosts can still take. A lone copier also ends to make way for a crew.
     async fn copy_to(&self, host: &mut Host<'_>, all: &Copying<'_>) -> Result<(), Fault> {
         let (leader, server) = (self.leader, host.server);
         let until = leader.now() + host.time_left;
@@ -198,6 +239,7 @@ impl Mover<'_> {
             host.share = self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
         let mut turn = async |copier: &mut Copier| {
+            copier.pace = host.pace;
             while !host.load.is_empty() && !copier.must_give_way().await? {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = copier.during(self.shares(&load, server)).await??;
@@ -210,7 +252,20 @@ impl Mover<'_> {
                 if load.len() == host.load.len() {
                     host.refused.extend(load.iter().map(|(kind, _)| kind.group));
                 }
+                let (is_done, filling) = (load.is_empty(), std::mem::take(&mut copier.filling));
                 all.jobs.borrow_mut().add(load);
+                (host.load, host.pace) = (Load::new(), copier.pace);
+                let has_plenty =
+                    all.jobs.borrow().len() > all.left + CREW * LOAD / Part::SUMMED_PAGES_MAX;
+                if host.crew == 1 && is_done && has_plenty && self.is_roomy(server) {
+                    host.crew = copier
+                        .during(self.crew_for(server, leader.now() - taken_at, filling))
+                        .await?;
+                    if host.crew > 1 {
+                        host.time_left = until.max(leader.now()) - leader.now();
+                        break;
+                    }
+                }
                 self.offer(host, until, all);
             }
             Ok(host.load.is_empty())
@@ -310,9 +365,11 @@ impl Mover<'_> {
             self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
             self.read_sources(&sources[pages]).await
         };
+        let began = from.now();
         let turn = copier.during(all.fills.take()).await?;
         let Some(filled) = copier.fill(&ends, source).await? else { return Ok(refused) };
         drop(turn);
+        copier.filling += from.now() - began;
         let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
         load.extend(unfilled.map(|(job, ..)| job));
         let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());

@@ -20,19 +20,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::join_all;
 
 use super::Mover;
-use super::copier::Copier;
+use super::copier::{Copier, spare_seats};
 use super::indexes::Loaded;
 use super::jobs::Jobs;
-use super::moved_parts::{COPIERS, MovedPart};
+use super::moved_parts::{COPIERS, CREW, MovedPart};
 use crate::moved_parts::parts_of;
 use keelring_protocol::council::Deposed;
-use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Name, ServerState, Spot};
+use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Name, Spot};
 use keelring_protocol::map::{self, Command, Order};
 use keelring_protocol::{Connection, planted};
 
-/// So many parts to free are worth a copier, and a server has so many seats for each that it gets.
-const LOT: usize = 128;
-const SEATS_PER_COPIER: usize = 8;
+/// So many parts to free are worth a copier.
+const LOT: usize = 256;
 
 impl MovedPart {
     fn forwarding(&self) -> usize {
@@ -308,12 +307,14 @@ impl Mover<'_> {
     }
 
     /// Frees parts on one server, and gives what [`Copier::free`] does. A seat frees only a few in three round trips. So
-    /// on a draining server, whose seats clients no longer need, there are as many copiers as have sealed the moved parts.
+    /// there are up to as many copiers as can have sealed the moved parts.
     async fn free(&self, conn: &Connection, parts: &[Spot]) -> (bool, Vec<(Spot, Name)>) {
-        let drains = self.sight.map.server_state(conn.server) == ServerState::Draining;
-        let seats = conn.layout.geometry.client_seats() as usize / SEATS_PER_COPIER;
-        let most =
-            if drains && !planted!("one-seat-frees-a-drain") { seats.clamp(1, COPIERS) } else { 1 };
+        let mut count = parts.len().div_ceil(LOT).min(COPIERS * CREW);
+        if count > 1 {
+            count = count.min(
+                1 + if planted!("one-seat-frees-a-drain") { 0 } else { spare_seats(conn).await },
+            );
+        }
         let (lots, damaged) = (RefCell::new(parts.chunks(LOT)), RefCell::new(Vec::new()));
         let next = || lots.borrow_mut().next();
         let work = async |copier: &mut Copier| {
@@ -325,8 +326,7 @@ impl Mover<'_> {
             }
             Ok(are_all_gone)
         };
-        let copiers =
-            (0..most.min(parts.len().div_ceil(LOT))).map(|_| Copier::on(self.leader, conn, &work));
+        let copiers = (0..count).map(|_| Copier::on(self.leader, conn, &work));
         let are_gone = join_all(copiers).await.into_iter().all(|it| it == Ok(true));
         (are_gone, damaged.into_inner())
     }

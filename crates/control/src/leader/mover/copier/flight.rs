@@ -25,6 +25,7 @@ const STEP_MAX: usize = Part::PAGES_MAX;
 const STRIDE_MAX: usize = 4 * STEP_MAX;
 
 /// What a copier has learned of its link.
+#[derive(Clone, Copy)]
 pub(in crate::leader::mover) struct Pace {
     stride: usize,
     /// For how long its WRITEs have waited beyond their round trips.
