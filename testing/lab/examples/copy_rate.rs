@@ -110,10 +110,21 @@ fn time(pool: &Pool, server: usize, drains: bool) -> Result<()> {
         idle = began.elapsed();
         sleep(POLL);
     }
-    let is_whole = || admin::groups(pool).is_ok_and(|it| it.iter().all(|it| it.lacking == Some(0)));
-    while if drains { !sealed_mib(pool, server).is_ok_and(|it| it == 0.0) } else { !is_whole() } {
+    let mut longest = Duration::ZERO;
+    loop {
+        let asked = Instant::now();
+        let groups = admin::groups(pool);
+        longest = longest.max(asked.elapsed());
+        let has_ended = match drains {
+            true => sealed_mib(pool, server).is_ok_and(|it| it == 0.0),
+            false => groups.is_ok_and(|it| it.iter().all(|it| it.lacking == Some(0))),
+        };
+        if has_ended {
+            break;
+        }
         sleep(POLL);
     }
+    println!("the wardens' slowest answer took {longest:.0?}");
     let (took, idle) = (began.elapsed().as_secs_f64(), idle.as_secs_f64());
     let others = pool.numbers().filter(|&at| at != server);
     let gained = others.flat_map(|at| sealed_mib(pool, at)).sum::<f64>() - before;

@@ -39,6 +39,9 @@ const FILLS: usize = 4;
 /// The most copiers on one host. A seat seals only a few parts, of one group, in four round trips.
 pub(super) const CREW: usize = 4;
 
+/// A crew is worth its joins only if so many jobs are left. That is a load of full parts for each copier.
+const CREW_JOBS_MIN: usize = CREW * LOAD / Part::SUMMED_PAGES_MAX;
+
 /// About how many pages a host gets in one go.
 const LOAD: usize = 4096;
 
@@ -255,8 +258,7 @@ impl Mover<'_> {
                 let (is_done, filling) = (load.is_empty(), std::mem::take(&mut copier.filling));
                 all.jobs.borrow_mut().add(load);
                 (host.load, host.pace) = (Load::new(), copier.pace);
-                let has_plenty =
-                    all.jobs.borrow().len() > all.left + CREW * LOAD / Part::SUMMED_PAGES_MAX;
+                let has_plenty = all.jobs.borrow().len() > all.left + CREW_JOBS_MIN;
                 if host.crew == 1 && is_done && has_plenty && self.is_roomy(server) {
                     host.crew = copier
                         .during(self.crew_for(server, leader.now() - taken_at, filling))
@@ -325,7 +327,9 @@ impl Mover<'_> {
     ) -> Result<Vec<GroupId>, Fault> {
         let share = |kind: Kind| shares.get(&(kind.group, kind.copies)).copied();
         let from = &self.sight.conns[&load[0].0.from];
-        from.widen_window();
+        if !planted!("leader-keeps-a-clients-window") {
+            from.widen_window();
+        }
         let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
         let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
         let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
