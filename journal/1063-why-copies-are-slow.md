@@ -1,10 +1,10 @@
 # 1063. Why the mover is slow, and a design in which every warden moves bytes
 
-**Nothing of the design is built.** The target is 1.9 GB/s, so that a lost server's 512 GiB have their second copies within five minutes.
+**Nothing of the design is built.** [Overlapping the steps](1430-where-a-repairs-time-goes.md) has since removed the first two limits below. The target is 1.9 GB/s, so that a lost server's 512 GiB have their second copies within five minutes.
 
 ## The measurement
 
-[An example](../testing/lab/examples/copy_rate.rs) puts 4 GiB of random pairs of 8 MiB on four servers, drains one, and compares every parcel afterwards. All ran on four cores, with no other load and without TLS. This is one run.
+An earlier form of [this example](../testing/lab/examples/copy_rate.rs) puts 4 GiB of random pairs of 8 MiB on four servers, drains one, and compares every parcel afterwards. All ran on four cores, with no other load and without TLS. This is one run.
 
 It moved 2.16 GB in 5.7 s, which is **0.38 GB/s**. The threads on which the wardens decide took 1.78 s for each GB, and so were busy for two thirds of the time. That one thread therefore allows at most 0.56 GB/s.
 No symbol of ours stood out in its profile. The largest were the kernel's wake-ups (14%), `memmove` (6%), the copy into sockets (5%), and page faults with their clearing and unmapping (14% together). So each step's fresh buffer seems to come from the kernel.
