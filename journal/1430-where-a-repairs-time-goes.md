@@ -31,7 +31,7 @@ Each row includes those above it, and is one run. The sizes are those of the par
 
 | Change | Repair, 8 MiB | Drain, 8 MiB | Repair, 64 KiB | Repair, 4 KiB |
 |---|---|---|---|---|
-| None | 58 | 51 | | |
+| None | 58 | 51 | 63 | 11 |
 | 1. A copier has up to four steps under way, and the leader's window grows to 9 MiB. A step's buffer is sent as it came. | 129 | | | |
 | 2. Eight hosts have copiers, of which four move pages at a time. The sources take turns. The check and the indexes are done side by side, and several seats free a drain's parts. | 225 | 184 | 147 | 21 |
 | 3. A host whose copier mostly waits for round trips gets up to four. | 209 | | 172 | 26 |
@@ -45,7 +45,16 @@ The parts of row 2 were not timed apart. The simulator gives four changes by the
 | Several copiers on a host, for 500 groups | under 10 s | over 20 s |
 | Several seats that free a drain's 4,000 parts | 14 s | 22 s |
 
-RESULTS
+These runs are of the final code, but for the last two, which lack only a renaming.
+
+| Workload | Round trip | Old | New |
+|---|---|---|---|
+| A repair of 8 MiB parcels, three times in turn | 10 ms | 47, 47, 48 | 174, 157, 164 |
+| A repair of 500 groups, with 64 KiB parcels | 5 ms | 12 | 56 |
+| A repair of 8 MiB parcels on three servers | 5 ms | | 191 |
+| A drain of 16 KiB parcels | 5 ms | | 93 |
+
+So large parcels reach about half of the link's rate at 5 ms, and 40% at 10 ms. **The aim of 16 GiB in 60 s is missed here.** After 13 s of silence that needs 350 MiB/s, and 210 MiB/s give 9.6 GiB.
 
 ## What bounds the harm
 
@@ -54,7 +63,7 @@ RESULTS
 - Further copiers take at most an eighth of a server's free seats. A host with under 128 MiB free has only one.
 - Only step 1 of a round has changed its order, and that step decides nothing. So [the model](../testing/models/moves.pml) is as it was.
 
-**The cost.** Behind a link of 25 MiB/s, the wardens' slowest answer during a repair took 610 ms, against 377 ms before. The rate there was 10 MiB/s, against 8. A leader that dies can leave up to 32 seats of one server to a reclaimer.
+**The cost.** Behind a link of 25 MiB/s, the wardens' slowest answer during a repair took 610 ms, against 377 ms before. The rate there was 10 MiB/s, against 8. On the wide link at 10 ms, that answer took 104 to 127 ms, against 69 to 75. A leader that dies can leave up to 32 seats of one server to a reclaimer.
 
 ## What was not built, and wrong guesses
 
@@ -66,6 +75,7 @@ RESULTS
 ## What still stands in the way
 
 - **The leader's one thread** took about 2.7 s for each GiB on this busy machine. That allows under 400 MiB/s.
+- **The 16 MiB under way** were all in use at 5 ms, and a load took 190 ms to pass. More were not tried, since the relay and the nodes shared the leader's cores.
 - **Nothing is copied between rounds,** which takes 0.7 s in every 6 s.
 - **Small parcels wait for seals.** A seat seals 32 parts of one group in about four round trips. For parcels of 4 KiB that is three quarters of the copiers' time, and each part's body is also read four times.
 - **Many groups** are slower still, since a commit seals into one share. Before change 3, 1,000 groups with ten parts each were repaired at 36 MiB/s. A commit for several shares would change the seal that clients use.
