@@ -4,16 +4,18 @@ mod sources;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
 use super::bookings::Plan;
-use super::copier::{Copier, Need};
+use super::copier::{Copier, Need, Pace, spare_seats};
 use super::jobs::{Job, Jobs, Kind, Load};
 use super::sight::{PARTS_AT_ONCE, fetch, room};
+use keelring_protocol::base::turns::Turns;
 use keelring_protocol::council::Deposed;
 use keelring_protocol::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
 use keelring_protocol::map::groups::{Change, Entered, INDEXES};
@@ -29,8 +31,18 @@ const GIVE_WAY: Duration = Duration::from_millis(50);
 /// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
 const RATE: f64 = 1e9;
 
-/// How many servers get moved parts at once, and about how many pages each gets in one go.
-const COPIERS: usize = 4;
+/// How many servers get moved parts at once, and for how many of them pages are under way. The others' round trips for
+/// batches and seals leave the link free.
+pub(super) const COPIERS: usize = 8;
+const FILLS: usize = 4;
+
+/// The most copiers on one host. A seat seals only a few parts, of one group, in four round trips.
+pub(super) const CREW: usize = 4;
+
+/// A crew is worth its joins only if so many jobs are left. That is a load of full parts for each copier.
+const CREW_JOBS_MIN: usize = CREW * LOAD / Part::SUMMED_PAGES_MAX;
+
+/// About how many pages a host gets in one go.
 const LOAD: usize = 4096;
 
 /// A part that has been sealed for a job.
@@ -52,6 +64,7 @@ struct Filled {
 type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
 
 /// A server that may get moved parts in this round.
+#[derive(Clone)]
 struct Host<'a> {
     server: usize,
     /// The servers from which it takes nothing.
@@ -64,6 +77,9 @@ struct Host<'a> {
     load: Load,
     /// For how much longer it is offered jobs.
     time_left: Duration,
+    pace: Pace,
+    /// How many copiers it has. One that mostly waits for round trips is replaced by several.
+    crew: usize,
 }
 
 /// What the copiers of one round share.
@@ -76,6 +92,7 @@ struct Copying<'a> {
     needs: BTreeMap<usize, Need>,
     /// When the first load was taken that gave a moved part. So hosts that are slow to refuse use up only their own time.
     began: Cell<Option<Instant>>,
+    fills: Rc<Turns>,
     /// When the rate allows the next page to be read.
     next_at: Cell<Instant>,
     /// Whether a host may have missed jobs because another had them in hand.
@@ -105,8 +122,8 @@ impl Mover<'_> {
         hosts.retain(|at| room(&self.sight.conns[at]) >= least);
         let ((moved_parts, began, has_offered), next_at) =
             (Default::default(), self.leader.now().into());
-        let all =
-            Copying { jobs: jobs.into(), moved_parts, left, needs, began, next_at, has_offered };
+        let (jobs, fills) = (jobs.into(), Turns::new(FILLS));
+        let all = Copying { jobs, moved_parts, left, needs, began, fills, next_at, has_offered };
         let sources =
             self.sight.conns.keys().copied().filter(|_| !planted!("slow-source-holds-a-round-up"));
         let slow_sources = Vec::from_iter(sources.filter(|&at| self.sight.is_slow(at)));
@@ -141,25 +158,60 @@ impl Mover<'_> {
             share: None,
             load: Load::new(),
             time_left: ROUND,
+            pace: Pace::default(),
+            crew: 1,
         };
         let mut hosts = Vec::from_iter(servers.iter().copied().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
-            let copiers = stream::iter(std::mem::take(&mut hosts))
-                .map(async |mut host| (self.copy_to(&mut host, all).await, host));
-            for (outcome, host) in copiers.buffer_unordered(COPIERS).collect::<Vec<_>>().await {
-                if outcome.is_ok() {
-                    hosts.push(host);
-                    continue;
-                }
-                self.swept.remove(&host.server);
-                if !planted!("failed-host-keeps-its-jobs") {
-                    all.jobs.borrow_mut().add(host.load);
+            let crews = stream::iter(std::mem::take(&mut hosts)).map(|host| self.employ(host, all));
+            for crew in crews.buffer_unordered(COPIERS).collect::<Vec<_>>().await {
+                let (done, failed): (Vec<_>, Vec<_>) =
+                    crew.into_iter().partition(|it| it.0.is_ok());
+                let host = done.into_iter().map(|it| it.1).reduce(|mut one, other| {
+                    one.refused.extend(other.refused);
+                    Host { time_left: one.time_left.min(other.time_left), crew: 1, ..one }
+                });
+                hosts.extend(host.filter(|_| failed.is_empty()));
+                for (_, host) in failed {
+                    self.swept.remove(&host.server);
+                    if !planted!("failed-host-keeps-its-jobs") {
+                        all.jobs.borrow_mut().add(host.load);
+                    }
                 }
             }
             if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
                 return;
             }
+        }
+    }
+
+    /// Copies to one host, and says how each of its copiers has ended.
+    async fn employ<'h>(
+        &self,
+        host: Host<'h>,
+        all: &Copying<'_>,
+    ) -> Vec<(Result<(), Fault>, Host<'h>)> {
+        let copy = async |mut host| (self.copy_to(&mut host, all).await, host);
+        match copy(host).await {
+            (Ok(()), host) if host.crew > 1 => {
+                join_all(vec![host.clone(); host.crew].into_iter().map(copy)).await
+            }
+            alone => vec![alone],
+        }
+    }
+
+    /// Whether a host has room for the loads of a whole crew, and for as much again.
+    fn is_roomy(&self, server: usize) -> bool {
+        room(&self.sight.conns[&server]) > 2 * CREW * LOAD
+    }
+
+    /// How many copiers would keep pages on their way to a host, if one `took` so long for a load.
+    async fn crew_for(&self, server: usize, took: Duration, filling: Duration) -> usize {
+        let wanted = (took.div_duration_f64(filling).round() as usize).min(CREW);
+        match wanted > 1 && !planted!("host-has-one-copier") {
+            true => wanted.min(1 + spare_seats(&self.sight.conns[&server]).await),
+            false => 1,
         }
     }
 
@@ -169,13 +221,15 @@ impl Mover<'_> {
         let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
         let wants =
             |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
-        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, all.left, wants);
+        // A host that is nearly full picks the parts that fit from as many as it can.
+        let most = (all.left, if self.is_roomy(host.server) { LOAD } else { usize::MAX });
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, most, wants);
         host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
         all.has_offered.update(|has| has || !host.load.is_empty());
     }
 
-    /// A fault leaves the host with its load, which other hosts can still take.
+    /// A fault leaves the host with its load, which other hosts can still take. A lone copier also ends to make way for a crew.
     async fn copy_to(&self, host: &mut Host<'_>, all: &Copying<'_>) -> Result<(), Fault> {
         let (leader, server) = (self.leader, host.server);
         let until = leader.now() + host.time_left;
@@ -188,11 +242,12 @@ impl Mover<'_> {
             host.share = self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
         let mut turn = async |copier: &mut Copier| {
+            copier.pace = host.pace;
             while !host.load.is_empty() && !copier.must_give_way().await? {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = copier.during(self.shares(&load, server)).await??;
                 let refused = self.carry(copier, host, &shares, &mut load, all).await?;
-                self.sight.note_backlog(server, std::mem::take(&mut copier.backlog));
+                self.sight.note_backlog(server, std::mem::take(&mut copier.pace.backlog));
                 if !all.moved_parts.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }
@@ -200,7 +255,19 @@ impl Mover<'_> {
                 if load.len() == host.load.len() {
                     host.refused.extend(load.iter().map(|(kind, _)| kind.group));
                 }
+                let (is_done, filling) = (load.is_empty(), std::mem::take(&mut copier.filling));
                 all.jobs.borrow_mut().add(load);
+                (host.load, host.pace) = (Load::new(), copier.pace);
+                let has_plenty = all.jobs.borrow().len() > all.left + CREW_JOBS_MIN;
+                if host.crew == 1 && is_done && has_plenty && self.is_roomy(server) {
+                    host.crew = copier
+                        .during(self.crew_for(server, leader.now() - taken_at, filling))
+                        .await?;
+                    if host.crew > 1 {
+                        host.time_left = until.max(leader.now()) - leader.now();
+                        break;
+                    }
+                }
                 self.offer(host, until, all);
             }
             Ok(host.load.is_empty())
@@ -260,6 +327,9 @@ impl Mover<'_> {
     ) -> Result<Vec<GroupId>, Fault> {
         let share = |kind: Kind| shares.get(&(kind.group, kind.copies)).copied();
         let from = &self.sight.conns[&load[0].0.from];
+        if !planted!("leader-keeps-a-clients-window") {
+            from.widen_window();
+        }
         let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
         let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
         let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
@@ -299,7 +369,11 @@ impl Mover<'_> {
             self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
             self.read_sources(&sources[pages]).await
         };
+        let began = from.now();
+        let turn = copier.during(all.fills.take()).await?;
         let Some(filled) = copier.fill(&ends, source).await? else { return Ok(refused) };
+        drop(turn);
+        copier.filling += from.now() - began;
         let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
         load.extend(unfilled.map(|(job, ..)| job));
         let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
@@ -335,29 +409,28 @@ impl Mover<'_> {
         moved_parts: &[MovedPart],
         told: &BTreeSet<usize>,
     ) -> Vec<bool> {
-        let loads = moved_parts.chunk_by(|one, other| {
-            (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
-        });
-        let check = async |load: &[MovedPart]| {
-            let read = async |place: fn(&MovedPart) -> Spot| {
-                let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
-                fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
-                    .await
-                    .unwrap_or_default()
-            };
-            let (sources, copies) = (read(|it| it.job.source).await, read(|it| it.spot).await);
-            let is_told = told.contains(&load[0].kind.from) || planted!("move-holds-no-free");
-            let is_same = |parts: &[Option<Part>], at: usize| matches!(parts.get(at), Some(Some(it)) if it.is_abandoned == load[at].is_abandoned);
-            Vec::from_iter((0..load.len()).map(|at| {
-                is_told && is_same(&sources, at) && is_same(&copies, at)
-                    || planted!("source-is-not-read-again")
+        let both = |(at, it): (usize, &MovedPart)| [(it.job.source, at), (it.spot, at)];
+        let mut places = Vec::from_iter(moved_parts.iter().enumerate().flat_map(both));
+        places.sort_by_key(|(spot, _)| spot.server());
+        let changed = async |places: &[(Spot, usize)]| {
+            let wanted = places.iter().map(|&(spot, at)| (spot, moved_parts[at].job.name.nonce));
+            let conn = &self.sight.conns[&places[0].0.server()];
+            let mut found =
+                fetch(conn, &Vec::from_iter(wanted)).await.unwrap_or_default().into_iter();
+            Vec::from_iter(places.iter().map(|&(_, at)| at).filter(|&at| {
+                found
+                    .next()
+                    .flatten()
+                    .is_none_or(|it| it.is_abandoned != moved_parts[at].is_abandoned)
             }))
         };
-        stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
-            .map(check)
-            .buffered(COPIERS)
-            .concat()
-            .await
+        let servers = places.chunk_by(|one, other| one.0.server() == other.0.server());
+        let reads = stream::iter(servers.flat_map(|it| it.chunks(PARTS_AT_ONCE))).map(changed);
+        let changed = BTreeSet::from_iter(reads.buffer_unordered(COPIERS).concat().await);
+        Vec::from_iter(moved_parts.iter().enumerate().map(|(at, it)| {
+            let is_told = told.contains(&it.kind.from) || planted!("move-holds-no-free");
+            is_told && !changed.contains(&at) || planted!("source-is-not-read-again")
+        }))
     }
 
     pub(super) async fn group_of_indexes(&self) -> Result<GroupId, Deposed> {

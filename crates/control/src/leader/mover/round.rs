@@ -14,20 +14,24 @@
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
 //! or the freer sees step 2 or 5, and begins again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
 use super::Mover;
-use super::copier::Copier;
+use super::copier::{Copier, spare_seats};
 use super::indexes::Loaded;
 use super::jobs::Jobs;
-use super::moved_parts::MovedPart;
+use super::moved_parts::{COPIERS, CREW, MovedPart};
 use crate::moved_parts::parts_of;
 use keelring_protocol::council::Deposed;
-use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Spot};
+use keelring_protocol::layout::{Copies, Forwarding, IndexCopy, Name, Spot};
 use keelring_protocol::map::{self, Command, Order};
-use keelring_protocol::planted;
+use keelring_protocol::{Connection, planted};
+
+/// So many parts to free are worth a copier.
+const LOT: usize = 256;
 
 impl MovedPart {
     fn forwarding(&self) -> usize {
@@ -249,26 +253,39 @@ impl Mover<'_> {
             (!lasting.contains(at), self.sight.is_slow(*at), !keepers.contains(at))
         });
         loop {
-            let spread = |more: Option<usize>| {
-                self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
-            };
-            if is_urgent && spread(None).0 > 1 {
-                hosts.retain(|&at| !self.sight.is_slow(at));
+            // Those that would be tried one after another, if none failed, are tried together.
+            let mut chosen = Vec::new();
+            loop {
+                let spread = |more: Option<usize>| {
+                    let all = copies.keys().chain(&chosen).copied().chain(more);
+                    self.sight.spread_of(&Vec::from_iter(all))
+                };
+                let skips_the_slow = is_urgent && spread(None).0 > 1;
+                let left = hosts.iter().filter(|&&at| !(skips_the_slow && self.sight.is_slow(at)));
+                let best = left.rev().copied().max_by_key(|&at| spread(Some(at)));
+                let Some(host) = best.filter(|_| spread(best) > spread(None)) else { break };
+                hosts.retain(|&at| at != host);
+                chosen.push(host);
             }
-            let best = hosts.iter().rev().copied().max_by_key(|&at| spread(Some(at)));
-            let Some(host) = best.filter(|_| spread(best) > spread(None)) else {
+            if chosen.is_empty() {
                 return Ok(copies.into_values().collect());
-            };
-            hosts.retain(|&at| at != host);
-            let Some(share) = self.share(group, host, Copies::One).await? else { continue };
-            let booking = self.bookings.take(number, host);
-            let work = async |it: &mut Copier| {
-                Ok((it.redeem(&booking).await?, it.store(share, nonce, bytes).await?))
-            };
-            let (is_redeemed, copy) =
-                Copier::on(self.leader, &self.sight.conns[&host], work).await.unwrap_or_default();
-            self.swept.retain(|&at| at != host || is_redeemed && copy.is_some());
-            copies.extend(copy.map(|it| (host, it)));
+            }
+            let stores = chosen.iter().map(async |&host| {
+                let Some(share) = self.share(group, host, Copies::One).await? else {
+                    return Ok(None);
+                };
+                let booking = self.bookings.take(number, host);
+                let work = async |it: &mut Copier| {
+                    Ok((it.redeem(&booking).await?, it.store(share, nonce, bytes).await?))
+                };
+                let outcome = Copier::on(self.leader, &self.sight.conns[&host], work).await;
+                Ok::<_, Deposed>(Some((host, outcome.unwrap_or_default())))
+            });
+            for outcome in join_all(stores).await {
+                let Some((host, (is_redeemed, copy))) = outcome? else { continue };
+                self.swept.retain(|&at| at != host || is_redeemed && copy.is_some());
+                copies.extend(copy.map(|it| (host, it)));
+            }
         }
     }
 
@@ -278,9 +295,8 @@ impl Mover<'_> {
         let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(
             async |parts| {
                 let conn = &self.sight.conns[&parts[0].link.server.into()];
-                let free = Copier::on(self.leader, conn, async |it| it.free(parts).await);
                 let is_told = map::publish(conn, &self.sight.map).await.is_ok();
-                (conn.server, if is_told { free.await.ok() } else { None })
+                (conn.server, if is_told { Some(self.free(conn, parts).await) } else { None })
             },
         );
         for (server, outcome) in join_all(frees).await {
@@ -288,6 +304,31 @@ impl Mover<'_> {
             self.swept.retain(|&at| at != server || are_gone);
             self.indexes.wrecks.extend(damaged.into_iter().map(|(spot, _)| spot));
         }
+    }
+
+    /// Frees parts on one server, and gives what [`Copier::free`] does. A seat frees only a few in three round trips. So
+    /// there are up to as many copiers as can have sealed the moved parts.
+    async fn free(&self, conn: &Connection, parts: &[Spot]) -> (bool, Vec<(Spot, Name)>) {
+        let mut count = parts.len().div_ceil(LOT).min(COPIERS * CREW);
+        if count > 1 {
+            count = count.min(
+                1 + if planted!("one-seat-frees-a-drain") { 0 } else { spare_seats(conn).await },
+            );
+        }
+        let (lots, damaged) = (RefCell::new(parts.chunks(LOT)), RefCell::new(Vec::new()));
+        let next = || lots.borrow_mut().next();
+        let work = async |copier: &mut Copier| {
+            let mut are_all_gone = true;
+            while let Some(lot) = next() {
+                let (are_gone, wrecks) = copier.free(lot).await?;
+                are_all_gone &= are_gone;
+                damaged.borrow_mut().extend(wrecks);
+            }
+            Ok(are_all_gone)
+        };
+        let copiers = (0..count).map(|_| Copier::on(self.leader, conn, &work));
+        let are_gone = join_all(copiers).await.into_iter().all(|it| it == Ok(true));
+        (are_gone, damaged.into_inner())
     }
 
     /// Commits what `change` makes of each server's forwarding, if that is news. Gives the servers that have it then.
