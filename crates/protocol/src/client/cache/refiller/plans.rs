@@ -166,5 +166,6 @@ impl Refiller {
         let (mut planner, now) = (self.planner.borrow_mut(), self.cache.platform().now());
         planner.observe(server.get(), now, ring);
         planner.polled(server.get(), now);
+        planner.space_polls(server.get(), now);
     }
 }

@@ -5,6 +5,7 @@ mod gives;
 mod retry;
 mod reuse;
 mod seldom;
+mod spacing;
 mod stays;
 mod supply;
 mod takes;
