@@ -260,3 +260,18 @@ This cluster cost 116 core-hours.
 A relay on one machine says that [repairs are now four times as fast](1430-where-a-repairs-time-goes.md). It has no tunnels, whose cost falls on the leader's machine.
 
 **Between machines, does a repair now use half of the links' rate, and restore 16 GiB within 60 s?** That needs six servers, three wardens and four machines that fill the pool.
+
+**It uses most of the leader's link, but that link cannot carry 16 GiB in 60 s.** This is one run of 5ab49560, with TLS and pairs of 8 MiB. The servers had 8 cores, the wardens 4, and a round trip took 1.3 to 2 ms.
+
+| | |
+|---|---|
+| The killed server had | 16.6 GiB |
+| Copying began after; the pairs were whole after | 14 s; 106 s |
+| The rate | 185 MiB/s, in and out of the leader at once |
+| One plain TCP stream from a warden to a server, in one direction | 224 MiB/s |
+| The leader's machine: computing; in the kernel; taken by its host; idle | 14; 31; 14; 41% |
+| Its busiest threads: the warden's two; the tunnel | 68 and 48% of a core; 53% |
+| The wardens' slowest answer meanwhile | 85 ms |
+
+All 5,632 parcels were right afterwards. To end in 60 s, this repair needs 370 MiB/s, so more than one machine must copy, as in [1063](1063-why-copies-are-slow.md#the-design).
+Our script failed to start the old build on these machines, so its 50 MiB/s is from [others](1320-faults-on-separate-machines.md). This cluster cost 10 core-hours.
