@@ -477,6 +477,19 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A deleted region on a hugetlbfs was lost at a stop](bug-deleted-huge-region-was-lost.md)
+- [A drain took a running job's places](bug-drain-took-a-running-jobs-places.md)
+- [A group without a name expired after an hour](bug-nameless-group-expired-early.md)
+- [A guard had a tenth of a second in which to strike](bug-guard-struck-an-upgrade-too-late.md)
+- [A join tied a group to another server](bug-join-tied-a-group-to-another-server.md)
+- [A running client ignored its own file's demand for TLS](bug-client-ignored-its-demand-for-tls.md)
+- [A test's relay took only the first dial](bug-relay-of-a-test-took-one-dial.md)
+- [A test's set-up asked only once whether a new key had spread](bug-test-asked-once-for-a-new-key.md)
+- [Background threads kept the workers from a core for seconds](bug-background-threads-starved-the-workers.md)
+- [Between machines, a repair used an eighth of the link](bug-repairs-were-slow-between-machines.md)
+- [One change of racks put every rack in doubt](bug-one-change-of-racks-doubted-all.md)
+- [The history check took a seal in doubt for an odd error](bug-judge-did-not-know-a-seal-in-doubt.md)
+- [The stand-in's node could meet a guard's port](bug-wildcard-port-among-the-guards.md)
 - [A leaving Dask worker failed the readers of its overflow](bug-dask-leaving-worker-failed-a-reader.md)
 - [A drain was refused for pairs that had been freed](bug-drain-was-refused-for-freed-pairs.md)
 - [A healthy client read its pool file unasked](bug-client-read-its-file-unasked.md)
