@@ -107,3 +107,8 @@ Nothing was timed through Rust after these changes.
 ## What stands in the way
 
 Of the 1.73 us in the first run, 1.22 are the floor. In that run the floor itself missed 0.76%, which leaves little room under 1%. The rest is the second miss, and our longer code.
+
+## What an independent test found
+
+About 680 million pages passed through a program that was compiled against 80dc559a's header, with stalled threads, faults and forged handles. None had two holders.
+But after 40 clients had opened and closed, the process kept 75 MB in place of 29. The huge page came from `malloc`, and freeing it raised glibc's thresholds for the whole heap. It is now mapped directly.

@@ -1,6 +1,6 @@
 # Background threads kept the workers from a core for seconds
 
-**Status:** much shorter, and not gone.
+**Status:** open. The cause is traced, and the fix below was [taken back](#why-it-was-taken-back).
 
 **Found by** the large pool's runs and by independent workloads.
 
@@ -12,7 +12,7 @@ Beside fourteen of them, a worker that has run for 3 ms waits for 3.7 s. The wor
 
 **The fix.** A thread that waits for a core for a tenth of its time, in spite of its priority, is among its equals. It then steps down to the weight of the other threads of its process, and takes a short slice.
 It steps up again when it waits less. It also does so when it waits 200 times as long as it runs, since something else then outranks it and its leases come first.
-Only a worker's wake-up makes it look, so an idle client pays nothing. A thread without the privilege, or on Linux before 6.12, stays as it was. The code is in `crates/keelring/src/runtime/priority.rs`.
+Only a worker's wake-up makes it look, so an idle client pays nothing. A thread without the privilege, or on Linux before 6.12, stays as it was. The code is in [a patch](1410/step-down-when-crowded.patch).
 
 These runs were in turn, through C, on a busy machine and at three fresh seeds. The new client also had [entry 1410](1410-no-wait-for-a-sick-servers-pages.md).
 
@@ -33,6 +33,14 @@ Before, most missed grabs were dropped without a call, because their threads wer
 **The cost.** On a crowded machine, a privileged client's thread gets a smaller share beside other programs. We did not measure that, nor the rule at full size or under a mere overload.
 
 **The test.** `a_crowded_thread_steps_down_until_the_crowd_is_gone_or_it_is_starved`, which needs `CAP_SYS_NICE` to see a step.
+
+## Why it was taken back
+
+An independent test ran one client of 100 servers, in a pool that was 90% free, beside 250 busy processes on its core. Once its thread had stepped down, 89 to 97% of its grabs were refused for 10 to 15 s on end, against none before.
+At the lower priority the thread was certain to wait for a tenth of its time, and did not wait 200 times as long as it ran. So it never stepped up. A thread that has stepped down cannot tell from its own waits whether it is among its equals.
+
+We preferred overdue grabs on a machine that clients saturate to refusals in a healthy pool. On eight quiet cores, the rule had cut the longest refusal of `full-32+on-128` from 1.8 to 2.8 s to 0.30 to 0.39 s, and the late grabs from 39 to 47% to 4.5 to 6.4%.
+The guard `stepped_down_thread_never_steps_up` now holds any further attempt to that test.
 
 ## The other options
 

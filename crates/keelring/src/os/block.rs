@@ -1,9 +1,13 @@
 //! A block of memory that is one huge page, if the kernel has those to give.
+//!
+//! It is mapped, and not allocated. If glibc frees so large a block, it keeps more of the whole process's heap from then on.
 
-use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
+use std::alloc::{Layout, handle_alloc_error};
 use std::ptr::NonNull;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+
+use memmap2::{Advice, MmapOptions, MmapRaw};
 
 const HUGE_LEN: usize = 2 << 20;
 
@@ -14,59 +18,52 @@ static HUGE_BLOCKS: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Debug)]
 pub(crate) struct Block {
-    start: NonNull<u8>,
-    layout: Layout,
+    map: MmapRaw,
+    /// Where the block begins in the mapping.
+    offset: usize,
+    len: usize,
 }
-
-// SAFETY: it only owns memory.
-unsafe impl Send for Block {}
-// SAFETY: likewise.
-unsafe impl Sync for Block {}
 
 impl Block {
     /// Zeros, with room for at `least` this. That must be less than a huge page, and not empty.
     pub fn zeroed(least: Layout) -> Block {
         assert!((1..HUGE_LEN).contains(&least.size()) && least.align() <= HUGE_LEN);
-        let block = Block::huge().or_else(|| Block::new(least));
+        let block = Block::huge().or_else(|| Block::new(least.size(), least.align()));
         let block = block.unwrap_or_else(|| handle_alloc_error(least));
         // SAFETY: the block is this long. The thread that connects takes the fault, so no worker does.
-        unsafe { block.start.write_bytes(0, block.len()) };
+        unsafe { block.start().write_bytes(0, block.len) };
         block
     }
 
     pub fn start(&self) -> NonNull<u8> {
-        self.start
+        NonNull::new(self.map.as_mut_ptr().wrapping_add(self.offset)).expect("no mapping is null")
     }
 
     pub fn len(&self) -> usize {
-        self.layout.size()
+        self.len
     }
 
     fn huge() -> Option<Block> {
-        let layout =
-            Layout::from_size_align(HUGE_LEN, HUGE_LEN).ok().filter(|_| has_huge_pages())?;
-        let one_more = |count| (count < HUGE_BLOCKS_MAX).then_some(count + 1);
+        let one_more = |count| (count < HUGE_BLOCKS_MAX && has_huge_pages()).then_some(count + 1);
         HUGE_BLOCKS.fetch_update(Relaxed, Relaxed, one_more).ok()?;
-        let Some(block) = Block::new(layout) else {
+        let Some(block) = Block::new(HUGE_LEN, HUGE_LEN) else {
             HUGE_BLOCKS.fetch_sub(1, Relaxed);
             return None;
         };
-        // SAFETY: the range is the block's, and the advice does not change its contents.
-        unsafe { libc::madvise(block.start.as_ptr().cast(), HUGE_LEN, libc::MADV_HUGEPAGE) };
+        _ = block.map.advise_range(Advice::HugePage, block.offset, HUGE_LEN);
         Some(block)
     }
 
-    fn new(layout: Layout) -> Option<Block> {
-        // SAFETY: no layout here is empty.
-        NonNull::new(unsafe { alloc(layout) }).map(|start| Block { start, layout })
+    fn new(len: usize, align: usize) -> Option<Block> {
+        let map = MmapRaw::from(MmapOptions::new().len(len + align).map_anon().ok()?);
+        let start = map.as_ptr().addr();
+        Some(Block { offset: start.next_multiple_of(align) - start, map, len })
     }
 }
 
 impl Drop for Block {
     fn drop(&mut self) {
-        // SAFETY: `new` has allocated it so.
-        unsafe { dealloc(self.start.as_ptr(), self.layout) };
-        HUGE_BLOCKS.fetch_sub((self.len() == HUGE_LEN).into(), Relaxed);
+        HUGE_BLOCKS.fetch_sub((self.len == HUGE_LEN).into(), Relaxed);
     }
 }
 

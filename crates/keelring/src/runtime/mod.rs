@@ -110,10 +110,8 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     spawn_vital(&shared, starter);
 
     let timers = spawn_vital(&shared, background.clone().run_timers());
-    let rank = priority::Rank::new();
     while !shared.cache.is_closing() {
         wake_ups.next_edge().await;
-        rank.review();
         shared.calls.start(&context);
         background.review();
     }

@@ -57,8 +57,7 @@ impl ThreadTimes {
     }
 }
 
-/// The calling thread's time on a processor, and its time in the queue for one.
-pub(super) fn read_schedstat() -> Option<[Duration; 2]> {
+fn read_schedstat() -> Option<[Duration; 2]> {
     let mut buffer = [0; 64];
     let len = std::fs::File::open("/proc/thread-self/schedstat").ok()?.read(&mut buffer).ok()?;
     let mut fields = str::from_utf8(&buffer[..len]).ok()?.split(' ');

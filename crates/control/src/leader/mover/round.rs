@@ -296,7 +296,9 @@ impl Mover<'_> {
             async |parts| {
                 let conn = &self.sight.conns[&parts[0].link.server.into()];
                 let is_told = map::publish(conn, &self.sight.map).await.is_ok();
-                (conn.server, if is_told { Some(self.free(conn, parts).await) } else { None })
+                // The servers share the further copiers, since each copier takes one of the leader's files.
+                let most = (COPIERS * CREW * parts.len()).div_ceil(garbage.len());
+                (conn.server, if is_told { Some(self.free(conn, parts, most).await) } else { None })
             },
         );
         for (server, outcome) in join_all(frees).await {
@@ -307,9 +309,14 @@ impl Mover<'_> {
     }
 
     /// Frees parts on one server, and gives what [`Copier::free`] does. A seat frees only a few in three round trips. So
-    /// there are up to as many copiers as can have sealed the moved parts.
-    async fn free(&self, conn: &Connection, parts: &[Spot]) -> (bool, Vec<(Spot, Name)>) {
-        let mut count = parts.len().div_ceil(LOT).min(COPIERS * CREW);
+    /// there are several copiers, up to `most`.
+    async fn free(
+        &self,
+        conn: &Connection,
+        parts: &[Spot],
+        most: usize,
+    ) -> (bool, Vec<(Spot, Name)>) {
+        let mut count = parts.len().div_ceil(LOT).min(most);
         if count > 1 {
             count = count.min(
                 1 + if planted!("one-seat-frees-a-drain") { 0 } else { spare_seats(conn).await },
