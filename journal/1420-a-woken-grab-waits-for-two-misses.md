@@ -1,7 +1,7 @@
 # 1420. A woken grab waits for two misses in a row
 
 **Status:** stands. The target of twice `--via nothing` is missed, and no shared library can meet it. It amends [166](166-a-warm-grab-touches-five-pages.md), [236](236-a-cold-grab-waits-for-its-misses-together.md) and [660](660-where-the-workers-time-goes.md).
-The code is `cache/warm.rs`, `cache/hint.rs`, `crates/keelring/src/reserves.rs` and `crates/ffi/src/grab.rs`.
+The code is `cache/warm.rs`, `cache/hint.rs`, `crates/keelring/src/os/platform/reserves.rs` and `crates/ffi/src/grab.rs`.
 
 ## The problem
 

@@ -52,7 +52,6 @@ mod options;
 mod os;
 mod page;
 mod pool;
-mod reserves;
 mod runtime;
 mod shared;
 mod sinks;
@@ -96,11 +95,11 @@ pub mod parts {
     pub use crate::{
         os::ahead::looking_ahead,
         os::clock::now,
+        os::platform::Reserves,
         os::platform::{prefetch, thread_hint},
         page::check_lease,
         page::check_renewed,
         page::return_if,
-        reserves::Reserves,
         runtime::outrank_workers,
     };
     #[cfg(feature = "testing")]

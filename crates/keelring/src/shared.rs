@@ -13,11 +13,10 @@ use keelring_protocol::{Fault, Instant, ServerId, ServerSet, ServerTable, Unusab
 
 use crate::calls::Calls;
 use crate::io::Io;
-use crate::os::platform::{self, Os};
+use crate::os::platform::{self, Os, PlacedReserves};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
 use crate::os::{clock, fork};
-use crate::reserves::PlacedReserves;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats, Transport};
 

@@ -1,5 +1,7 @@
 //! The operating system, as the cache's platform.
 
+mod reserves;
+
 use crossbeam_utils::CachePadded;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal, Step};
 use keelring_protocol::{Instant, ServerId};
@@ -9,7 +11,8 @@ use crate::os::clock::{self, CycleCounter};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::{EventCount, EventFd};
 use crate::os::waits;
-use crate::reserves::PlacedReserves;
+pub(crate) use reserves::PlacedReserves;
+pub use reserves::Reserves;
 
 /// One client's clocks and wake-ups.
 #[derive(Debug)]

@@ -75,7 +75,7 @@ impl Window {
 }
 
 impl Connection {
-    /// Lets the window grow further, for a thread that reads in bulk and serves no grabs. [`WINDOW_TIME`] still bounds it.
+    /// Lets the window grow further, for a thread that reads in bulk and serves no grabs. `WINDOW_TIME` still bounds it.
     pub fn widen_window(&self) {
         self.window.len_max.set(WIDE_WINDOW_MAX);
     }

@@ -22,11 +22,10 @@ use super::room::Room;
 use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
 use super::sync::CURSORS;
-use super::warm::Warm;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
 use crate::layout::Forwardings;
-use crate::{HeldPage, Instant, LeaseId, ServerId, ServerSet, ServerTable};
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop of a slow grab. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
@@ -107,6 +106,11 @@ impl CacheState {
     pub(super) fn choice_of(&self, thread_hint: usize) -> &AtomicU16 {
         &self.choices[thread_hint % CURSORS]
     }
+
+    #[inline(always)]
+    pub(super) fn server_chosen_by(&self, thread_hint: usize) -> ServerId {
+        ServerId::new(usize::from(self.choice_of(thread_hint).load(Relaxed)) % SERVERS_MAX)
+    }
 }
 
 impl<P: Platform> Cache<P> {
@@ -131,54 +135,16 @@ impl<P: ?Sized> Deref for Cache<P> {
 }
 
 impl<P: Platform + ?Sized> Cache<P> {
-    /// Grabs one page, if the reserve of a server that answers has one. This is the fast path.
-    /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
-    #[inline]
-    pub fn try_grab(&self) -> Option<Handle> {
-        self.warm().try_grab(|| self.platform.cycles()).map(|(page, _)| page)
-    }
-
-    /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if one such reserve
-    /// has enough. If it says no, it has taken none, whatever it has stored.
-    #[inline(always)]
-    pub fn try_grab_all<T>(
-        &self,
-        cycles: impl FnOnce() -> u64,
-        out: &mut [T],
-        wrap: impl Fn(Handle) -> T,
-    ) -> bool {
-        self.warm().try_grab_all(cycles, out, |page, _| wrap(page))
-    }
-
-    #[inline(always)]
-    fn warm(&self) -> Warm<'_, P> {
-        Warm::new(self, self)
-    }
-
     /// The server whose page the calling thread is likely to get next.
     #[inline(always)]
     pub fn likely_server(&self) -> ServerId {
-        self.warm().likely_server()
+        self.server_chosen_by(self.platform.thread_hint())
     }
 
     /// The server whose reserve the calling thread tries first.
     #[inline]
     pub(super) fn choice(&self) -> &AtomicU16 {
         self.choice_of(self.platform.thread_hint())
-    }
-
-    /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
-    /// server's validity window.
-    #[inline(always)]
-    pub(super) fn pop<T>(
-        &self,
-        server: &ServerCache,
-        least: usize,
-        out: &mut [T],
-        wrap: impl Fn(LeaseId, HeldPage) -> T,
-        leaves_notices: bool,
-    ) -> Option<(LeaseId, usize)> {
-        self.warm().pop(server, least, out, |lease, page, _| wrap(lease, page), leaves_notices)
     }
 
     /// Threads that run at the same time end up at different reserves, and so at different cache lines.

@@ -8,7 +8,7 @@ use super::hint::Hint;
 use super::platform::{LINE_LEN, Platform};
 use super::server_cache::ServerCache;
 use super::state::{Cache, CacheState, POP_MAX};
-use crate::{HeldPage, LeaseId, SERVERS_MAX, ServerId};
+use crate::{HeldPage, LeaseId};
 
 /// A cache, and its state. A caller that has both at hand does not wait for the pointer from one to the other.
 pub struct Warm<'a, P: ?Sized> {
@@ -47,19 +47,12 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         self.pop(server, count, out, wrap, false).is_some()
     }
 
-    /// The server whose page the calling thread is likely to get next.
-    #[inline(always)]
-    pub(super) fn likely_server(&self) -> ServerId {
-        let choice = self.state.choice_of(self.cache.platform().thread_hint());
-        ServerId::new(usize::from(choice.load(Relaxed)) % SERVERS_MAX)
-    }
-
-    /// That server, or the next that has so many pages, unless a grab must take the slow path.
+    /// The thread's server, or the next that has so many pages, unless a grab must take the slow path.
     #[inline(always)]
     fn server(&self, pages: usize, cycles: impl FnOnce() -> u64) -> Option<&'a ServerCache> {
         let (state, platform) = (self.state, self.cache.platform());
         state.hint.prefetch(platform);
-        let server = &state.servers[self.likely_server()];
+        let server = &state.servers[state.server_chosen_by(platform.thread_hint())];
         platform.preemption_point();
         // A thread that has just woken predicts no branch, so the path has few, and takes none.
         let news = u64::from(state.unreported.load(Relaxed)) | state.takes_from.load(Relaxed);
@@ -87,20 +80,28 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
         if state.is_evicted.load(Relaxed) && !crate::planted!("evicted-grab-moves-on") {
             return None;
         }
-        let (first, mut found) = (Warm { cache, state }.likely_server(), None);
-        for number in state.members.ids() {
-            if (found.is_none() || number > first) && state.servers[number].can_serve(pages, cycles)
-            {
-                found = Some(number);
-                if number > first {
-                    break;
+        let thread = cache.platform().thread_hint();
+        let first = state.server_chosen_by(thread);
+        let next_with = |pages| {
+            let mut found = None;
+            for number in state.members.ids() {
+                let is_ahead = number >= first;
+                if (found.is_none() || is_ahead) && state.servers[number].can_serve(pages, cycles) {
+                    found = Some(number);
+                    if is_ahead {
+                        break;
+                    }
                 }
             }
+            found
+        };
+        // The thread passes no reserve that has a page. Such remnants would age, and each would cost a visit.
+        let next = next_with(1)?;
+        if next != first {
+            state.choice_of(thread).store(next.get() as u16, Relaxed);
+            state.hint.follow(&state.servers[next]);
         }
-        let number = found?;
-        state.choice_of(cache.platform().thread_hint()).store(number.get() as u16, Relaxed);
-        state.hint.follow(&state.servers[number]);
-        Some(&state.servers[number])
+        Some(&state.servers[if pages == 1 { next } else { next_with(pages)? }])
     }
 
     /// As [`Cache::pop`], and `wrap` also gets each page's tag.
@@ -143,5 +144,45 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
             self.cache.choose_another_server();
         }
         Some((popped.admitted, popped.count))
+    }
+}
+
+impl<P: Platform + ?Sized> Cache<P> {
+    /// Grabs one page, if the reserve of a server that answers has one. This is the fast path.
+    /// If it gives `None`, the caller goes on with a [`Grab`](super::Grab).
+    #[inline]
+    pub fn try_grab(&self) -> Option<Handle> {
+        self.warm().try_grab(|| self.platform().cycles()).map(|(page, _)| page)
+    }
+
+    /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if one such reserve
+    /// has enough. If it says no, it has taken none, whatever it has stored.
+    #[inline(always)]
+    pub fn try_grab_all<T>(
+        &self,
+        cycles: impl FnOnce() -> u64,
+        out: &mut [T],
+        wrap: impl Fn(Handle) -> T,
+    ) -> bool {
+        self.warm().try_grab_all(cycles, out, |page, _| wrap(page))
+    }
+
+    #[inline(always)]
+    fn warm(&self) -> Warm<'_, P> {
+        Warm::new(self, self)
+    }
+
+    /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
+    /// server's validity window.
+    #[inline(always)]
+    pub(super) fn pop<T>(
+        &self,
+        server: &ServerCache,
+        least: usize,
+        out: &mut [T],
+        wrap: impl Fn(LeaseId, HeldPage) -> T,
+        leaves_notices: bool,
+    ) -> Option<(LeaseId, usize)> {
+        self.warm().pop(server, least, out, |lease, page, _| wrap(lease, page), leaves_notices)
     }
 }

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use keelring_protocol::client::cache::{Cache, CacheState, Handle, ReturnSet, RingCell, Warm};
 
+use super::Os;
 use crate::os::block::Block;
 use crate::os::clock::CycleCounter;
-use crate::os::platform::Os;
 
 /// The part of a client that serves a grab without a search. It serves none in a forked child.
 ///
