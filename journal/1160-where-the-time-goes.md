@@ -275,3 +275,9 @@ A relay on one machine says that [repairs are now four times as fast](1430-where
 
 All 5,632 parcels were right afterwards. To end in 60 s, this repair needs 370 MiB/s, so more than one machine must copy, as in [1063](1063-why-copies-are-slow.md#the-design).
 Our script failed to start the old build on these machines, so its 50 MiB/s is from [others](1320-faults-on-separate-machines.md). This cluster cost 10 core-hours.
+
+## The ninth question, written before the ninth cluster
+
+A woken grab [touches less memory](1420-a-woken-grab-waits-for-two-misses.md), and two rules for waiting have changed. On one machine that halves the misses of a nearly full pool.
+
+**What do the whole fleet's machines gain from that, at 95% held on 32 and on 400 servers, in turn with 6a82d6e7 on the same machines?** The cluster has the seventh's shape.
