@@ -21,6 +21,8 @@
 
 **Cost.** Three system calls every two seconds, which we did not time. A Valgrind that lacks `openat2` warns once for each client.
 
+**A later fault.** This fix [missed a file behind a symbolic link](bug-linked-file-demanded-tls-in-vain.md).
+
 **What is left.** The client sees no change where the kernel would have to ask a file server, or has no `openat2` with that flag. `keelring key status` still has it read the file.
 
 **Tests.** The guard `running_client_ignores_its_demand_for_tls`, and the three guards against the first fix's faults.

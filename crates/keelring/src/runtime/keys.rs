@@ -12,7 +12,7 @@ use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
 use tokio::sync::oneshot;
 
-use super::file_watch::FileWatch;
+use super::file_watch::{FileWatch, Trail};
 use super::{OsRuntime, machine, pleas};
 use crate::Pool;
 use crate::os::log_queue::relay_log;
@@ -43,6 +43,10 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: R
     // Several clients may share one keyring, and each must show new keys to its own servers.
     let mut keys = shared.pool.load().keyring().keys();
     let mut file = FileWatch::new(shared.pool.load().key_path().map(Into::into));
+    if file.has_link() {
+        let pool = shared.pool.load_full();
+        file.trail = on_a_thread(move || pool.key_path().map(Trail::of)).await.unwrap_or_default();
+    }
     while shared.pool.load().has_key_file() {
         let has_old_key = shared.pool.load().keyring().keys().old.is_some();
         let tick =
@@ -59,7 +63,16 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background, pleas: R
         let pool = shared.pool.load_full();
         match cause {
             Cause::Asked | Cause::OldKey => _ = on_a_thread(move || take_keys(&pool)).await,
-            Cause::Changed => _ = on_a_thread(move || pool.reload_demand_for_tls().ok()).await,
+            Cause::Changed => {
+                let read = move || {
+                    let trail = pool.key_path().map(Trail::of);
+                    _ = pool.reload_demand_for_tls();
+                    trail
+                };
+                if let Some(trail) = on_a_thread(read).await {
+                    file.trail = trail;
+                }
+            }
             Cause::Isolated => {
                 let read = move || Some(pool.read_again().ok()??.wardens);
                 if let Some(wardens) = on_a_thread(read).await {
