@@ -12,4 +12,6 @@
 
 **Cost.** Unless an operator ends those groups, their pages stay and new groups are `PartlyLost` for seven days, in place of an hour.
 
+**A later fault.** [Two commands misled the operator](bug-accept-loss-promised-whole-groups.md) about such groups.
+
 **Tests.** `a_group_without_a_label_lasts_for_the_longest_keep_time` and `a_label_without_a_name_replaces_no_real_one`. Neither fault was shown on real processes.

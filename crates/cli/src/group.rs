@@ -48,8 +48,14 @@ pub fn run(Args { action }: Args) -> Result<()> {
     match action {
         GroupAction::End { pool, name, yes } => end(&pool, name, yes),
         GroupAction::AcceptLoss { pool } => {
-            admin::accept_loss(&pool.configuration()?.pool)?;
-            say("New groups are whole from now on.");
+            let pool = &pool.configuration()?.pool;
+            admin::accept_loss(pool)?;
+            say(if admin::groups(pool)?.iter().any(|it| it.label.name.is_empty()) {
+                "The loss is accepted, but new groups can still be partly lost while some groups have no name. \
+                 Once no job needs their parcels, run `keelring group end ''`."
+            } else {
+                "New groups are whole from now on."
+            });
             Ok(())
         }
     }
@@ -65,14 +71,16 @@ fn end(pool: &PoolFile, name: String, yes: bool) -> Result<()> {
     // A region that the pool refuses may be another pool's, with its own group of this name.
     let servers = pool.numbers().filter(|&server| now.refusal(server).is_none());
     let look = |server| Some((server, Observer::connect(pool, server).ok()?.snapshot().ok()?));
+    let shown = if name.is_empty() { "(no name)" } else { &name };
     let mut rows = Vec::new();
     for (server, snapshot) in at_once(servers, look).into_iter().flatten() {
-        // An earlier run of this command may have ended a group whose pages are not back yet.
-        // A share may lack its label, and then has no name, whatever its group's is.
-        let shares = snapshot.groups.into_iter().filter(|it| it.name == name && !name.is_empty());
-        for share in shares.filter(|it| !others.contains(&it.id)) {
-            rows.push(vec![name.clone(), server.to_string(), pages_text(share.pages)]);
-            groups.insert(share.id);
+        for share in snapshot.groups.into_iter().filter(|it| !others.contains(&it.id)) {
+            // An earlier run of this command may have ended a group whose pages are not back yet.
+            // A share may lack its label, and then has no name, whatever its group's is.
+            if groups.contains(&share.id) || share.name == name && !name.is_empty() {
+                rows.push(vec![shown.into(), server.to_string(), pages_text(share.pages)]);
+                groups.insert(share.id);
+            }
         }
     }
     ensure!(!groups.is_empty(), "there is no such group; see `keelring status`");
