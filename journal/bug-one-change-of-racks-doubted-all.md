@@ -17,6 +17,6 @@ An empty table doubts everything, as before. That covers flags from an earlier l
 
 **Cost.** A row for each such server, and a pass over the groups at each change of racks.
 
-**What is left.** Until the dead servers are removed, the group's lists wait for them, since clients and the mover still go by the flag alone. The false report remains if a put of a pair races with the change, or while some group's flag has stayed from the dead rack's own declaration.
+**What is left.** Until the dead servers are removed, the group's lists wait for them, since clients and the mover still go by the flag alone. The false report remains if [any job's put of a pair](bug-other-jobs-puts-doubt-every-rack.md) races with the change, or while some group's flag has stayed from the dead rack's own declaration.
 
-**Tests.** `repairs/racks-unite-in-an-outage` and `repairs/twins-unite-in-an-outage`, with a planted bug each, and the guard `change_of_racks_in_an_outage_reports_a_loss`. No test has the sealer's late report.
+**Tests.** `repairs/racks-unite-in-an-outage` and `repairs/twins-unite-in-an-outage`, with a planted bug each, and the guard `change_of_racks_in_an_outage_reports_a_loss`. The open case `other_jobs_puts_turn_a_rack_outage_into_a_loss` has the race.
