@@ -1,7 +1,7 @@
 """Promise 2: a client never loses a lease by being busy.
 
-Trigger: a client holds pages on 100 servers, with a lease of 4 s. Then 60 other programs of nice -15 overload its core.
-See journal/bug-background-threads-starved-the-workers.md.
+Trigger: a client holds pages on 100 servers, with a lease of 4 s. Then 60 other programs of nice -15 overload its core,
+which three more clients share at first. See journal/bug-background-threads-starved-the-workers.md.
 
 With --control the other programs never run.
 """
@@ -11,9 +11,9 @@ import subprocess
 import time
 
 from _pool import CONTROL, Pool, main
-from _workers import Worker, totals
+from _workers import Worker, ask_all, totals
 
-SERVERS, HOGS = 100, 60
+SERVERS, HOGS, CROWD = 100, 60, 3
 
 
 def test() -> tuple[bool, str]:
@@ -21,6 +21,7 @@ def test() -> tuple[bool, str]:
     os.sched_setaffinity(0, [quiet])
     pool = Pool(SERVERS, "22MiB", flags=("--seats", 64, "--lease-s", 4))
     client = Worker(pool, core=busy)
+    crowd = [Worker(pool, core=busy) for _ in range(CROWD)]
     if client.nice() != -20:
         raise RuntimeError("this needs CAP_SYS_NICE")
     held = client.ask("fill 10000000 1000")
@@ -28,11 +29,14 @@ def test() -> tuple[bool, str]:
     spin = ["nice", "-n", "-15", "taskset", "-c", str(busy), "sh", "-c", "read x; while :; do :; done"]
     hogs = [subprocess.Popen(spin, stdin=subprocess.PIPE) for _ in range(0 if CONTROL else HOGS)]
     pool.children += hogs
-    client.ask("set 500 1000 5000 50 0")
+    ask_all([client, *crowd], "set 500 1000 5000 50 0")
     time.sleep(1)
     for hog in hogs:
         hog.stdin.close()
-    time.sleep(8)
+    time.sleep(4)
+    for other in crowd:
+        other.child.kill()
+    time.sleep(4)
     totals([client])
     time.sleep(26)
     seen, nice = totals([client]), client.nice()
