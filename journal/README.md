@@ -477,6 +477,11 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A failed calloc passes for a close](bug-failed-calloc-passes-for-a-close.md)
+- [A pool file behind a link demanded TLS in vain](bug-linked-file-demanded-tls-in-vain.md)
+- [A rack's return ran the leader out of files](bug-sweep-ran-the-leader-out-of-files.md)
+- [Another job's puts put every rack in doubt](bug-other-jobs-puts-doubt-every-rack.md)
+- [`accept-loss` promised whole groups in vain](bug-accept-loss-promised-whole-groups.md)
 - [A deleted region on a hugetlbfs was lost at a stop](bug-deleted-huge-region-was-lost.md)
 - [A drain took a running job's places](bug-drain-took-a-running-jobs-places.md)
 - [A group without a name expired after an hour](bug-nameless-group-expired-early.md)
