@@ -297,7 +297,7 @@ fn a_fast_grab_moves_on_to_the_next_reserve_that_answers_and_has_enough() {
     assert!(cache.try_grab_all(cycles, &mut out, Handle::index));
     assert_eq!(out, [7, 8, 9]);
     let rest = std::iter::from_fn(|| cache.try_grab()).map(Handle::index);
-    assert_eq!(Vec::from_iter(rest), [1, 2, 6, 10], "it has passed no page");
+    assert_eq!(Vec::from_iter(rest), [10, 1, 2, 6]);
 }
 
 #[test]

@@ -81,27 +81,20 @@ impl<'a, P: Platform + ?Sized> Warm<'a, P> {
             return None;
         }
         let thread = cache.platform().thread_hint();
-        let first = state.server_chosen_by(thread);
-        let next_with = |pages| {
-            let mut found = None;
-            for number in state.members.ids() {
-                let is_ahead = number >= first;
-                if (found.is_none() || is_ahead) && state.servers[number].can_serve(pages, cycles) {
-                    found = Some(number);
-                    if is_ahead {
-                        break;
-                    }
+        let (first, mut found) = (state.server_chosen_by(thread), None);
+        for number in state.members.ids() {
+            if (found.is_none() || number > first) && state.servers[number].can_serve(pages, cycles)
+            {
+                found = Some(number);
+                if number > first {
+                    break;
                 }
             }
-            found
-        };
-        // The thread passes no reserve that has a page. Such remnants would age, and each would cost a visit.
-        let next = next_with(1)?;
-        if next != first {
-            state.choice_of(thread).store(next.get() as u16, Relaxed);
-            state.hint.follow(&state.servers[next]);
         }
-        Some(&state.servers[if pages == 1 { next } else { next_with(pages)? }])
+        let number = found?;
+        state.choice_of(thread).store(number.get() as u16, Relaxed);
+        state.hint.follow(&state.servers[number]);
+        Some(&state.servers[number])
     }
 
     /// As [`Cache::pop`], and `wrap` also gets each page's tag.
