@@ -281,3 +281,39 @@ Our script failed to start the old build on these machines, so its 50 MiB/s is f
 A woken grab [touches less memory](1420-a-woken-grab-waits-for-two-misses.md), and two rules for waiting have changed. On one machine that halves the misses of a nearly full pool.
 
 **What do the whole fleet's machines gain from that, at 95% held on 32 and on 400 servers, in turn with 6a82d6e7 on the same machines?** The cluster has the seventh's shape.
+
+## The seventh table
+
+**The slow grabs have halved, or better. The round trips have not fallen, so the target is still missed.**
+The old client is 6a82d6e7, and the new one is f4059d8d. Both ran through C, against the old servers. Each column is one run of 20 s at 95%, and the least round trip was 2 ms.
+The order was: 32 old, 400 new, 32 new, 400 old. So the second run on each pool found the rings as the first had left them. No merge judged the promises, and no client reported a lost lease.
+
+| | The limit, 8 s | 32 servers: old | New | 400 servers: old | New |
+|---|---|---|---|---|---|
+| **Missed, on all machines** | 0.0072% | **0.70%** | **1.3%** | **4.2%** | **2.8%** |
+| Of those: slow, refused, dropped | 0.0072, 0, 0 | 0.14, 0.38, 0.18 | 0.078, 0.37, 0.89 | 0.19, 0.11, 3.9 | 0.072, 0.071, 2.6 |
+| Missed by a machine: half; 90%; the last | 0.006; 0.011; 0.016% | 0.47; 0.99; 11% | 0.27; 0.86; 18% | 0.31; 4.2; 100% | 0.14; 0.45; 100% |
+| Machines under 0.1% | 63 of 63 | 0 of 64 | 0 of 64 | 0 of 64 | 16 of 64 |
+| A grab: typical; the slowest 1% | 0.03; 0.29 us | 0.07; 2.8 us | 0.05; 1.6 us | 0.19; 4.4 us | 0.05; 1.7 us |
+| The first grab after a wake-up, likewise | 0.30; 0.83 us | 2.7; 39 us | 1.8; 20 us | 4.4; 51 us | 2.4; 25 us |
+| Start and fill: half of the machines; 90%; the last | 1.5; 1.9; 4.2 s | 6.0; 7.9; 14 s | 5.5; 7.9; 19 s | 7.4; 11; 44 s | 7.9; 11; 35 s |
+| Close, likewise | 0.6; 0.7; 0.9 s | 2.9; 3.4; 6.0 s | 2.5; 5.2; 5.9 s | 5.7; 6.1; 7.2 s | 2.9; 3.8; 4.8 s |
+| A client's round trips a second; its connections | | 74; 11 | 94; 13 | 69; 12 | 64; 13 |
+| The background's cores, of 512 | | 119 | 143 | 118 | 127 |
+| Returns through the ring; the share really held | | 41; 94% | 21; 94% | 13; 91% | 31; 92% |
+| The clients' machines: our programs; their system calls; tunnels; the host; idle | 8; 3; 1; 2; 87% | 26; 11; 17; 8; 38% | 29; 13; 19; 8; 32% | 28; 12; 18; 8; 34% | 27; 14; 17; 8; 34% |
+
+No machine used its disk. The servers' machines were 31 to 40% idle, and the wardens' 26 to 32%.
+
+- **The last machines were mostly slower ones.** One had lost 37 to 50% of its cores to its host, and began late or never. On 400 servers, that alone is 1.6 points of each figure.
+- **On 32 servers the new client did worse in all, and made more round trips.** On both pools, the second run made more round trips and passed fewer returns through the ring, so the order may be the cause. We cannot tell from one run.
+  Slices of 320 clients on fresh pools, side by side at four seeds, had 39, 41, 41 and 49 round trips with the old client, and 41, 40, 40 and 46 with the new one.
+- **The final client differs in one rule,** which [costs round trips in a tight pool](1421-a-fast-grab-moves-on.md#remnants). It has not run on a cluster.
+
+This cluster cost 96 core-hours.
+
+### What stands in the way now
+
+- **Slow grabs alone miss ten times the limit.** [A library that only claims a page from one shared line](1420-a-woken-grab-waits-for-two-misses.md) already takes 2.5 times as long as `--via nothing`.
+- **The round trips follow the number of servers on which a client holds pages.** [Beyond seven](1402-round-trips-in-a-full-pool.md#the-limit), 32 round trips a second and 90% of the returns through the ring exclude each other. Nothing gathers a client's holdings on fewer servers.
+- **A repair uses one machine's link.**

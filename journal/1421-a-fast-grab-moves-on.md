@@ -43,6 +43,17 @@ A nearly full pool gains more. These are two runs of `scarce`, before 1420 and w
 
 We do not know why the background takes 9% more there. Small reserves that change rings often would explain it.
 
+## Remnants
+
+On a quiet machine, `near-skew+on-32` at 95% made 98, 108 and 90 round trips a second, against 88, 88 and 81 at 80dc559a. Its misses fell from 0.05 to 0.02%. A library with only this entry and 1420 showed the same rise.
+We guessed that the few pages which a thread leaves behind grow old, and that each such remnant then costs a visit.
+
+So we tried [a thread that passes no reserve with a page](1421/pass-no-page.patch). It serves a large grab from a later reserve, and keeps its place. A draft made 77 to 84 round trips on a busy machine, against 86 and 95.
+On the quiet one it made 85, 104 and 88, against 95, 91 and 81 at 80dc559a, which is no clear gain. **We took it back,** because an independent test showed what it costs. A thread that grabs only 33 pages at a time never takes the remnant, so every search begins there and ends at the same reserve.
+The fullest of four servers got 48% of its pages, and up to 85%, in place of 30%. The guard is `batch_grabs_crowd_one_home`.
+
+So this entry costs a tenth to a fifth more round trips in a wide and tight pool. To take the remnant and the rest in one fast grab should avoid both, and is untried.
+
 ## What stands in the way
 
 The calls of over 25 us remain, and we take them for interrupts and preemptions. They follow the time in timed calls. Nearly 60% of the time in the shorter calls is in the warm ones of about 50 ns, of which `--via nothing` takes 30.

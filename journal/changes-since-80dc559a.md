@@ -119,3 +119,14 @@
 - Fixed: [A warden refused to start at its machine's secondary address](bug-warden-refused-a-secondary-address.md)
 - Fixed: [No command compared the wardens' keys with its own](bug-wardens-keys-were-never-compared.md)
 - Fixed: [A leaving Dask worker failed the readers of its overflow](bug-dask-leaving-worker-failed-a-reader.md)
+- Faster: [A woken grab](1420-a-woken-grab-waits-for-two-misses.md), and [one whose reserve has run out](1421-a-fast-grab-moves-on.md)
+- Changed: [Grabs do not wait for a slow or silent server's pages](1410-no-wait-for-a-sick-servers-pages.md)
+- Changed: [A waiter with many lenders polls each less often](1403-a-waiter-with-many-lenders.md)
+- Partly fixed: [Repairs were slow between machines](bug-repairs-were-slow-between-machines.md)
+- Partly fixed: [A running client ignored its file's demand for TLS](bug-client-ignored-its-demand-for-tls.md)
+- Fixed: [A deleted region on a hugetlbfs was lost](bug-deleted-huge-region-was-lost.md)
+- Fixed: [A drain took a running job's places](bug-drain-took-a-running-jobs-places.md)
+- Partly fixed: [A join tied a group to another server](bug-join-tied-a-group-to-another-server.md)
+- Partly fixed: [One change of racks put every rack in doubt](bug-one-change-of-racks-doubted-all.md)
+- Fixed: [A group without a name expired early](bug-nameless-group-expired-early.md)
+- Fixed: [`accept-loss` promised whole groups in vain](bug-accept-loss-promised-whole-groups.md)

@@ -2,7 +2,7 @@
 //!
 //! When a wide pool runs dry, a client waits at every ring from which it holds pages. Each poll may bring a sweep, and
 //! each back-off begins at a millisecond. So the cost of waiting would grow with the pool.
-//! See `journal/1401-a-waiter-with-many-lenders.md`.
+//! See `journal/1403-a-waiter-with-many-lenders.md`.
 
 use super::Planner;
 use crate::Instant;

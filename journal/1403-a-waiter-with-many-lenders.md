@@ -4,7 +4,7 @@
 
 ## The problem
 
-When demand passes a pool of 128 servers, a client makes 185 to 415 round trips a second. [A patch](1400/switches.patch) counts them by step in real processes. It counts the wardens' too, who make most of those for the board and about a quarter of the sweeps.
+When demand passes a pool of 128 servers, a client makes 185 to 415 round trips a second. [A patch](1402/switches.patch) counts them by step in real processes. It counts the wardens' too, who make most of those for the board and about a quarter of the sweeps.
 
 | `full-32+on-128` through C, on six cores | For each client and second |
 |---|---|
@@ -35,7 +35,7 @@ They ran in turn on a busy machine, with the seeds 31 to 33.
 | Reserves | 2.4, 2.7, 2.3% | 2.3, 2.2, 2.3% |
 
 **The fleet has two states, and the rule seems to keep it out of the costly one.** In the cheap state it gains nothing. Three pairs are few for such a claim, and the machine's other load changed meanwhile.
-Both builds also had drafts of [two changes that we took back](1400-round-trips-in-a-full-pool.md), and one of those was limited to tight pools only in the build with the rule. The final code has not been timed.
+Both builds also had drafts of [two changes that we took back](1402-round-trips-in-a-full-pool.md), and one of those was limited to tight pools only in the build with the rule. The final code has not been timed.
 
 ## What lost
 

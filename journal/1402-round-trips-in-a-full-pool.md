@@ -1,7 +1,7 @@
 # Round trips in a pool that is 95% full
 
 **Status:** two changes each saved about a tenth, and we took both back. The target of 32 round trips a second is still missed.
-The figures are simulated, from one seed each, unless they are said to be real. [A patch](1400/switches.patch) on 6a82d6e7 has a switch for each option, and counts a real client's round trips by step.
+The figures are simulated, from one seed each, unless they are said to be real. [A patch](1402/switches.patch) on 6a82d6e7 has a switch for each option, and counts a real client's round trips by step.
 
 ## The problem
 
@@ -23,7 +23,7 @@ Where the rings are too shallow for slots that are claimed ahead, the figure is 
 
 ## A ring that lasts for one visit
 
-With [this patch](1400/ring-lasts-one-visit.patch), a ring is deep if it lasts for 1.35 visits. A slot that the next visit does not fill is then let go at that visit.
+With [this patch](1402/ring-lasts-one-visit.patch), a ring is deep if it lasts for 1.35 visits. A slot that the next visit does not fill is then let go at that visit.
 
 | Case | Without it: round trips; through the ring | With it |
 |---|---|---|
@@ -46,7 +46,7 @@ In real runs of `full-32+on-128`, with a looser rule than this one, the second i
 
 | Option | Its gain | Why it is not in |
 |---|---|---|
-| [In a tight pool, takes stay open at any ring with four spare batches](1400/takes-ride-on-renewals.patch) | `skew-95-on-32` went from 57, 56 and 58 to 51, 55 and 51, with the same share through the ring. On 128 servers it went from 81 to 86. | `homes/sick-in-a-full-pool` failed. A draft failed it in 2 seeds of 10, against none. We did not find the cause. |
+| [In a tight pool, takes stay open at any ring with four spare batches](1402/takes-ride-on-renewals.patch) | `skew-95-on-32` went from 57, 56 and 58 to 51, 55 and 51, with the same share through the ring. On 128 servers it went from 81 to 86. | `homes/sick-in-a-full-pool` failed. A draft failed it in 2 seeds of 10, against none. We did not find the cause. |
 | A deep ring needs two batches in each lane, and not four | 1 or 2 round trips | `grabs/ring-runs-dry` failed in 38 seeds of 48. |
 | It needs a batch for every second client, and not for each | 1 | Clients stopped reading the board in a pool that was 90% full. |
 | A taker that has won a batch does not wait for a giver | 1 | Too little for a further rule. |
