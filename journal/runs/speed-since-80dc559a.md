@@ -3,7 +3,7 @@
 Each series took turns with 80dc559a on a quiet virtual EPYC of 32 cores, through C. A cell has three runs in order, each at a seed of its own. `near-skew+on-32` ran at 95% held, beside `full-32+on-128`, on eight cores each.
 
 The final code's grab is that of the first series. That series also had [a change of priority](../bug-background-threads-starved-the-workers.md), which acts only on a saturated machine, and which we took back.
-The second series lacks that, and had [another rule for remnants](../1421-a-fast-grab-moves-on.md#remnants), which we also took back. So the final code itself has no such series.
+The second series lacks that, and had [another rule for remnants](../1421-a-fast-grab-moves-on.md#remnants), which we also took back. The third series is of the final code.
 
 ## The fixes alone: 6a82d6e7, at seeds 1441 to 1443
 
@@ -50,3 +50,20 @@ The host took 46 s from the new code's third run.
 - More grabs begin late in the overload itself, in both series. They would have been refused otherwise, so that second's misses are level. We did not trace it.
 - `flat-out` is 2 to 9% slower, which we did not trace. A reserve's cell has grown from 8 bytes to 12.
 - [Spaced polls](../1403-a-waiter-with-many-lenders.md) save at most an eighth of the round trips here. That is within the old code's range in two runs of three.
+
+## The third series: b34a126f, at seeds 1501 to 1503
+
+| | 80dc559a | b34a126f |
+|---|---|---|
+| `main-job`: missed, % | 4.30, 2.69, 2.27 | **4.36**, 2.53, 2.25 |
+| Its worst second beside a sick server: late, % | 0.6, 0.2, 0.1 | 0.2, 0.3, 0.3 |
+| Its worst later second: late, % | 1.2, 6.6, 0.3 | 6.7, 0.1, 0.1 |
+| `tidewell`: missed, % | 0.029, 0.036, 0.031 | 0.025, 0.026, 0.023 |
+| Its woken grab: median, us | 2.8, 2.9, 2.8 | 1.5, 1.5, 1.5 |
+| Its background's cores | 2.9, 2.9, 2.7 | **3.1, 3.1, 2.9** |
+| `single`: missed, %; p99, us | 1.02, 1.01, 1.04; 23, 13, 17 | 0.75, 0.73, 0.78; 3.6, 3.5, 3.8 |
+| `near-skew+on-32`: missed, % | 0.036, 0.034, 0.039 | 0.015, 0.015, 0.015 |
+| Its round trips a second | 78, 78, 85 | **84, 98, 91** |
+| Its returns through the ring, % | 9.3, 9.6, 12 | 9.2, 11, 11 |
+
+At these seeds the old code had no late second beside a sick server either. It did have one later on, so those of the second series may be chance.
