@@ -477,6 +477,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are listed in [the README](../README.md#known-issues).
 
+- [A test's train of pauses could give a client no core](bug-train-gave-a-client-no-core.md)
 - [A client's watch on its pool file has two gaps](bug-watch-on-the-pool-file-has-gaps.md)
 - [A failed calloc passes for a close](bug-failed-calloc-passes-for-a-close.md)
 - [A pool file behind a link demanded TLS in vain](bug-linked-file-demanded-tls-in-vain.md)
